@@ -1,7 +1,7 @@
 # Checking the promises again
 
 At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), other such readers checked later builds against
-that list, and against seven promises that it lacked. **At commit 2c44a31, 63 of these 93 hold and 30 are broken. Its runs found no lost data, one new wrong answer, and two new causes of errors.** "Holds" means only that no breach was seen.
+that list, and against seven promises that it lacked. **At commit b1e29d6, 62 of these 93 hold and 31 are broken. The last runs found no lost data and no new wrong answer.** "Holds" means only that no breach was seen.
 
 ## The runs
 
@@ -15,52 +15,50 @@ The *staged cases* each play one known bug or one promise on real processes. Nei
 | c8219df | History, all cases, and a hunt of 2.3 million requests | The hunt found two wrong answers and a hang, since fixed: a [refused delete], a [listed part] and an [endless hand-over] |
 | 9ad52a4 | History, seed 509759: 1.96 million requests | Two puts got a needless 503, most likely from a [nearly full] member, since fixed |
 | 2c44a31, with debug assertions | History, seed 83133: 898 faults, 2.0 million requests | No finding. The judge refused all 72 doctored copies. |
-| 2c44a31 | All 80 staged cases | 75 pass. Three fail for the known issues [survivor behind], [survivor alone] and [no registry]. `overload` [fails](#puts-starve), and `secrets` could not be staged. |
-| 2c44a31 | The hunt: 27 clusters, 203 episodes, 2.2 million requests | An [earlier date](#an-earlier-date) and a [false double](#a-false-double) |
+| 2c44a31 | All 80 staged cases | 75 pass. Three fail for the known issues [survivor behind], [survivor alone] and [no registry]. `overload` fails, as [puts starve], and `secrets` could not be staged. |
+| 2c44a31 | The hunt: 27 clusters, 203 episodes, 2.2 million requests | An [earlier date], since partly fixed, and a [false double], since fixed |
+| 4c8f372 | History, seed 512911: 853 faults, 1.4 million requests | No finding. The judge refused all 72 doctored copies. |
+| 4c8f372 | All 80 staged cases | 73 pass, and the same three fail. `overload` fails. `secrets`, `crash-in-flight` and `hash-flood` could not be staged. |
+| 4c8f372 | Six profiles of the hunt, seed 550861: 353 faults, 0.6 million requests | No finding |
+| f475385 | History, seed 366188: 785 faults, 1.4 million requests | No finding. The search for an order gave up on one busy key, and found one when given 100 times the budget. |
+| f475385 | All cases but `one-never-returns` and `overload` | 74 pass, and the same three fail. `secrets` could not be staged. |
+| b1e29d6 | History, seed 124480: 267 faults, 0.6 million requests; three cases on uploads | No finding, and the cases pass. The run was too short for some episodes. |
 
-- `secrets` asks for a `TRACE` line to prove the log's level, and [its scene has none](bugs/strangers-fill-the-log.md#cost). With one more step, in which a node misses a put and catches up, it has, and all 58 checks pass. They also pass with `rustls` and `s3s` at that level.
-- `rebuild-over-other-cluster` passes for the wrong reason: its command is now refused for naming no nodes. With the nodes named, 9dbd51e refused it for the right one.
-- Three more clusters of the hunt failed through its own script. Twice it did not give the command that Cairn asked for, and once it tried to undrain a disk that it had destroyed.
+All builds from 2c44a31 on had debug assertions. These were looked into, or checked by hand:
 
-This hunt's new faults were upgrades from c8219df under load, copies of a node, new addresses, late drives, damaged files in `state_dir`, a change of the secret, compaction of etcd, clocks that jump,
+- **`overload`** failed in the round in which all nodes share one core, here with other work too: the node served 42% of its usual rate, and the case asks for half. Side by side, that round then failed 4 times of 5 on 2c44a31 (35 to 78%), and 2 of 5 on f475385 (24 to 76%).
+  So it is not new. No answer was wrong. The other three rounds pass on f475385, among them the one in which puts starved.
+- **`crash-in-flight`** did not get 20,000 writes committing at once in five tries, and its script then waited for itself. On f475385 it was staged, and passed.
+- **`hash-flood`** gave up because a get took 1.6 s in its control, with ordinary keys. In three more runs on that build no get took over 0.1 s. The busy machine is the likely cause, but that was not shown.
+- **`secrets`** asks for a `TRACE` line to prove the log's level, and [its scene has none](bugs/strangers-fill-the-log.md#cost). With one more step, in which a node misses a put and catches up, it has, and all 58 checks pass on f475385.
+- **`rebuild-over-other-cluster`** passes for the wrong reason: its command is now refused for naming no nodes. With the nodes named, f475385 refuses it for the right one.
+- **Dates.** With two clocks five minutes slow, or one that fast while a node is away, a put after a delete now gets a later date. If c8219df made the delete, `If-Modified-Since` still gives 304 for the new bytes, as the known issue says.
+- **An upgrade.** Four nodes of c8219df were given 200 objects, tags, open, completed and aborted uploads, and 40 deletes, half of them with a node away. They were stopped, or killed, and started as f475385; the kill was repeated with b1e29d6.
+  Every node served the same bytes, dates, tags and listing, and no deleted key. The open uploads were completed or aborted, and all was right again after a power cut.
+- On 2c44a31, three more clusters of the hunt failed through its own script.
+
+That hunt's new faults were upgrades from c8219df under load, copies of a node, new addresses, late drives, damaged files in `state_dir`, a change of the secret, compaction of etcd, clocks that jump,
 nodes that run for moments, power cuts during recovery, and disks with no fault layer. Its new requests were clients that hang up or stall, `partNumber`, conditions on ETags in gets, copies and batches,
 attributes, and the older listings. It also repeated most of the earlier hunt's faults.
 
-**A clean run is weak evidence.** A seed fixes the faults but not their timing, and no check here reaches the other known issues. Both hunts found bugs in builds that had passed the history check.
-
-## What the last runs found
-
-### An earlier date
-
-A put that followed a delete was dated before the deleted object, so `If-Modified-Since` gave 304 for new bytes: 45 times in the hunt, and each time that it was staged.
-It takes two slow clocks of three, or one fast clock while another node is away. A write is [never dated before the object that it replaces](bugs/a-slow-clock-dates-an-overwrite.md), but a tombstone had no date.
-
-### A false double
-
-A node that had moved to a new address stopped, and said that it was running at the old one. etcd had been wiped during the four seconds for which such a node watches its old reports,
-and a report that had vanished passed for a new one (`upkeep/enrol.rs`). It happened twice, and a restart cured it.
-
-### Puts starve
-
-Overloaded with objects of 800 KiB on hard disks, a node served all the gets that it usually can, and 4 to 7 puts a second of about 80. That was in 3 runs of 4, beside other clusters; c8219df failed 2 of 3.
-Five later runs passed. With the nodes' priority lowered far as the flood began, it failed again, so it seems to take a shortage of processors.
-No answer was wrong. We suspected admission control, but the cause was [in the connections between nodes](bugs/puts-starve-on-a-node-short-of-processors.md), and has been fixed since.
+**A clean run is weak evidence.** A seed fixes the faults but not their timing, and no check here reaches the other known issues. Two hunts found bugs in builds that had passed the history check,
+and the simulator found [lost history] and [erased record] in a build that passed it.
 
 ## The verdicts
 
-They are of 2c44a31, and rest on its runs and its known issues. The linked entries say what has been fixed since. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
+They rest on the runs from 4c8f372 on, and on the known issues at c3de009, which has the code of b1e29d6. The linked entries say what has been fixed since. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
 Where a promise is broken, a test, a failing case or rule, or the linked entry shows it; the other checks in its row passed. The restores that give old values or lose a bucket would also mislead reads, listings, conditions and tags; not every row repeats them.
 
-Each cause of a broken promise was among the README's [known issues](../README.md#known-issues), except the three above, and [excuses], which is a fault of the tests. [Power cut] is what a fix cost: the documents now promise less than the list does.
-*Old values* stands for five restores: [late node], [memory restored], [false trust], [unnamed node] and [members that left].
+Each cause of a broken promise is among the README's [known issues](../README.md#known-issues). [Power cut] is what a fix cost: the documents now promise less than the list does.
+*Old values* stands for five restores: [late node], [memory restored], [false trust], [unnamed node] and [erased record].
 
 ### The brief
 
 | Promise | Verdict | Check |
 |---|---|---|
 | A put is acknowledged only once two replicas have flushed it | holds | rule `quorum`; test `what_a_failed_flush_left_only_in_the_page_cache_is_not_acknowledged_later` |
-| It stays readable while one of those disks survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
-| Puts, gets and deletes of a key are linearizable | **broken**: *old values* | its known issue's test; rule `order` |
+| It stays readable while one of those disks survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket], [lost history] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
+| Puts, gets and deletes of a key are linearizable | **broken**: *old values*, [lost history] | its known issue's test; rule `order` |
 | A get never mixes two values | holds | rule `bytes` |
 | An acknowledged delete stays | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
 | An unacknowledged put shows whole or not at all | holds | rules `bytes`, `order` |
@@ -69,10 +67,10 @@ Each cause of a broken promise was among the README's [known issues](../README.m
 | Crashes and failing disks lose and corrupt nothing | holds | rules `order`, `readable`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
 | Garbage collection at 85% full is safe in a crash | holds | rules `order`, `readable` |
 | A crash with 20,000 writes in flight leaves nothing stale or torn | holds | case `crash-in-flight` |
-| A failed disk is rebuilt under load, never from a stale copy | holds since [stalled rebuild] was fixed | rules `order`, `heals`; cases `hung-disk`, `most-of-a-rack` |
+| A failed disk is rebuilt under load, never from a stale copy | **broken**: after a [lost history], an older version is copied over a newer one | its known issue's test; rules `order`, `heals`; cases `hung-disk`, `most-of-a-rack` |
 | A kill, pause, cut or restart costs no right answer | holds | rule `order`; case `failed-put-undoes-tags` |
 | An old or empty disk catches up before it answers | **broken**: *old values* | its known issue's test; rule `order` |
-| Confirmed data is never lost | **broken**: [late node], [recovered bucket], [rotten claim], [rotten blocks] | its known issue's test; rules `order`, `upload`, `readable` |
+| Confirmed data is never lost | **broken**: [late node], [recovered bucket], [lost history], [rotten claim] | its known issue's test; rules `order`, `upload`, `readable` |
 | The cluster works on when machines fail | **broken**: [no registry], [unratified move], [full disk], [no room] | its known issue's test; rule `service` |
 | Objects of 4 KB to 2 GB are served | holds | rule `bytes`; cases `large-put`, `large-multipart` |
 | The real store is tested against a plain map, under faults | holds | test `any_scenario_conforms` |
@@ -83,43 +81,43 @@ Each cause of a broken promise was among the README's [known issues](../README.m
 
 | Promise | Verdict | Check |
 |---|---|---|
-| Two flushes before the answer, and readable while one survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
+| Two flushes before the answer, and readable while one survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket], [lost history] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
 | Heads too are linearizable, through any node | **broken**: *old values* | its known issue's test; rules `order`, `bytes` |
 | Deletes stay, and failed puts are all or nothing | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
-| A refused write has done nothing | **broken**: [too large], by reading | rule `order` |
-| A failed write never undoes a later, acknowledged one | holds | rules `order`, `upload`; cases `failed-put-returns`, `failed-untagging-returns` |
-| Damage never passes for absence or an older value | holds | rules `bytes`, `order`; test `a_rotten_copy_is_not_taken_for_a_failed_put_while_the_partition_is_in_doubt` |
+| A refused write has done nothing | holds since [too large] was fixed | rules `order`, `upload` |
+| A failed write never undoes a later, acknowledged one | **broken**: [lost history] | its known issue's test; rules `order`, `upload`; cases `failed-put-returns`, `failed-untagging-returns` |
+| Damage never passes for absence or an older value | **broken**: [erased record] | its known issue's test; rules `bytes`, `order` |
 | With one disk in reach, no read or write succeeds | holds | rule `quorum`; case `wrong-node` |
 | A node that returns, even with an old disk, gives no wrong answer | **broken**: *old values* | its known issue's test; rule `order` |
-| A write is not denied while a disk has it, but for three limits | **broken**: *old values*, [recovered bucket] | its known issue's test; rule `order`; case `restored-registry` |
+| A write is not denied while a disk has it, but for three limits | **broken**: *old values*, [recovered bucket], [lost history] | its known issue's test; rule `order`; case `restored-registry` |
 | A listing shows all acknowledged writes and deletes, or fails | holds | rules `order`, `bytes` |
 | Only an empty bucket is removed | **broken**: [recovered bucket] | its known issue's test; case `bucket-removal` |
-| No answer depends on a clock | **broken**: [earlier date](#an-earlier-date) | rule `date`, in the hunt; case `wrong-clock` |
+| No answer depends on a clock | **broken**: [earlier date] | its known issue's test; rule `date`; case `wrong-clock` |
 | A restored registry alone undoes no write | holds | rule `order`; case `restored-registry` |
-| A possible last copy is never erased | **broken**: [recovered bucket], [rotten blocks] | its known issue's test; rule `readable` |
+| A possible last copy is never erased | **broken**: [recovered bucket], [lost history]; by reading, [rotten blocks] | its known issue's test; rule `readable` |
 | Tombstones go soon, and no value returns when they do | **broken**: [forgotten floor]. How soon: not checked | its known issue's test; rule `order` |
-| An object gives errors only in the listed cases | **broken**: [nearly full]; and the list has grown, by [power cut], [rebuild after an upgrade] and [members that left] among others | their tests; rules `error`, `readable`; case `failed-put-rots` |
+| An object gives errors only in the listed cases | **broken**: the list has grown, by [power cut], [rebuild after an upgrade] and [members that left] among others | their tests; rules `error`, `readable`; case `failed-put-rots` |
 
 ### Service and healing
 
 | Promise | Verdict | Check |
 |---|---|---|
-| Service goes on with one node away | **broken**: [unratified move], [full disk], [slow get] | its known issue's test; rule `service` |
+| Service goes on with one node away | **broken**: [unratified move], [full disk] | its known issue's test; rule `service` |
 | Service goes on with the registry down | holds | rule `service` |
 | After a power cut, one node may stay away | **broken** if the registry went down too: [power cut] | test `nodes_that_lose_power_with_etcd_wait_for_the_last_one_or_for_an_operator`; case `one-never-returns` |
 | Full disks serve gets and deletes, and reuse freed room | holds | case `complete-wedges`; test `a_full_disk_refuses_puts_serves_gets_and_takes_puts_again_after_deletes` |
 | The cluster heals in minutes with no operator | **broken**: [power cut], [survivor alone] | rule `heals`; case `survivor-alone` |
 | Failed and silent disks are given up and rebuilt | holds since [stalled rebuild] was fixed | rule `heals`; cases `hung-disk`, `etcd-quota`, `no-majority` |
 | A current last disk restores everything; one that is behind gives errors | holds if the other two are known to be lost; otherwise see [survivor alone] | rule `readable`; case `last-commit-rots`; the experiment on doubt, below |
-| Nothing hangs, and background work ends under load | holds since [stalled rebuild] and [endless hand-over] were fixed | rules `hang`, `heals`; case `memory` |
+| Nothing hangs, and background work ends under load | holds since [stalled rebuild], [endless hand-over] and [hidden tombstone] were fixed | rules `hang`, `heals`; case `memory` |
 | A request with no quorum ends; none is silent for a minute | holds. The 5 s for a step: not checked | rule `hang`; case `late-part` |
 | A long get outlives an overwrite | holds | case `slow-get` |
-| Weekly scrubs and gets repair damage | **broken** on a disk that never stays open for five minutes: [no scrub] | its known issue's test; case `rotten-blocks`; test `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` |
+| Weekly scrubs and gets repair damage | holds since [no scrub] was fixed | case `rotten-blocks`; test `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` |
 | Rot in a commit, the index or the superblocks costs at most that commit | holds | cases `last-commit-rots`, `check-disk-sectors`; test `a_device_that_has_grown_survives_a_torn_first_superblock_area` |
 | A failed flush acknowledges nothing; passing read errors destroy nothing | holds | rule `quorum`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
 | Bad bytes and bad disks end no node | holds | rule `died`; case `first-disk-added` |
 | Memory is bounded | **broken**: [removed buckets] | its known issue's test; rule `memory`; cases `memory`, `list-memory`, `large-put` |
-| An overloaded node says `SlowDown` and keeps serving | **broken** on very slow disks: [shedding lapses]; and short of processors: [puts starve](#puts-starve) | its known issue's test; case `overload` |
+| An overloaded node says `SlowDown` and keeps serving | **broken** on very slow disks: [shedding lapses]; and on a small share of a processor: [puts starve] | its known issue's test; case `overload` |
 | Copies lie on three nodes and zones, and leave a lost zone | holds | case `most-of-a-rack` |
 
 ### S3
@@ -131,10 +129,10 @@ Each cause of a broken promise was among the README's [known issues](../README.m
 | One of several racing conditions wins, with no needless 503 | holds | rules `order`, `error`; test `conditional_writes_of_two_keys_do_not_make_each_other_fail` |
 | A copy onto itself undoes nothing | holds | rule `order`; test `a_copy_onto_itself_is_not_given_the_tags_of_an_earlier_object` |
 | Tags belong to one object and undo nothing | holds | rule `order`; cases `failed-put-undoes-tags`, `failed-put-returns-over-tags` |
-| An upload is completed or aborted, once | **broken**: after a [rotten claim] it may never complete, or complete after its abort | its known issue's test; rule `upload`; case `lost-upload` |
+| An upload is completed or aborted, once | **broken**: after a [rotten claim] it may never complete | its known issue's test; rule `upload`; case `lost-upload` |
 | A failed condition leaves the upload open; parts stay until it ends | holds since [listed part] was fixed | rule `upload`; case `failed-completion-undoes-part` |
 | Bytes, ranges, parts and metadata are of one put | holds | rule `bytes`; case `one-put` |
-| Conditions on reads are honoured | **broken**: [earlier date](#an-earlier-date) | rule `date`, in the hunt; case `wrong-clock` |
+| Conditions on reads are honoured | **broken**: [earlier date] | its known issue's test; rule `date`; case `wrong-clock` |
 | Digests are verified, and a cut body stores nothing | holds | case `digests` |
 | A copy has its source's bytes of one moment | holds | rule `bytes`; case `copies` |
 | Abandoned uploads go, and never early | holds | case `upload-lifetime`; the hunt, in which 12 KB at most stayed on each disk once all objects were deleted |
@@ -148,14 +146,14 @@ Each cause of a broken promise was among the README's [known issues](../README.m
 | `status` and the health checks tell the truth | holds since [wrong advice] and [other advice] were fixed | cases `etcd-quota-unseen`, `hung-disk` |
 | A drain keeps three copies; commands touch only the disks named | holds. The copies during a drain were not counted | rule `heals`; cases `shared-path`, `severed-node` |
 | Disks that are restored from a backup serve again | holds since [slow backup] was fixed | cases `restore-after-blank`, `restore-after-format`, `removed-bucket-restored` |
-| A lost or restored registry is noticed, and can be rebuilt | **broken**: *old values*, [recovered bucket], [rebuild after an upgrade] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
+| A lost or restored registry is noticed, and can be rebuilt | **broken**: *old values*, [recovered bucket], [lost history], [rebuild after an upgrade] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
 | `accept-survivors` gives up only what is out of reach | holds | case `original-beside-its-backup` |
-| A node can move, has no double, and formats only blank disks | **broken** if a copy starts while the node is down, or before any peer has called it: [twin]. Also a [false double](#a-false-double) | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
+| A node can move, has no double, and formats only blank disks | **broken** if a copy starts while the node is down, or before any peer has called it: [twin] | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
 | Neither etcd's size of requests nor one lost member stops the map | holds | rule `service`; cases `etcd-starved`, `etcd-full` |
 | The embedded registry keeps what it has answered | holds | case `registry-disk-full`; test `a_file_cut_anywhere_keeps_every_whole_flush` |
 | `verify` and `check-disk` report all that they meet | holds | cases `verify-reports`, `verify-overlooks`, `check-disk-reports`, `check-disk-overlooks`, `export-beyond-lost-leaf` |
 | A bad setting stops the start | holds | case `bad-settings` |
-| The oracles excuse only the three limits | **broken**: [excuses] | by reading; no test shows it |
+| The oracles excuse only the three limits | **broken**: [excuses] | its known issue's test |
 
 ### Security
 
@@ -210,10 +208,15 @@ Each cause of a broken promise was among the README's [known issues](../README.m
 [false trust]: bugs/a-false-trust-registry.md
 [unnamed node]: bugs/a-rebuild-without-a-late-node.md
 [members that left]: bugs/members-that-left-answer-for-lost-keys.md
-[slow get]: bugs/waiting-for-a-silent-member-during-a-move.md
 [other advice]: bugs/advice-that-misleads-an-operator.md
 [slow backup]: bugs/a-slow-backup-lacks-objects.md
 [rotten blocks]: bugs/a-different-block-rots-in-each-copy.md
 [too large]: bugs/a-refused-delete-has-happened.md#a-put-was-too-large-and-was-stored
 [no scrub]: bugs/the-scrub-never-reaches-the-end.md
 [nearly full]: bugs/a-nearly-full-member-is-not-asked.md
+[earlier date]: bugs/a-put-after-a-delete-is-dated-before-it.md
+[false double]: bugs/a-moved-node-takes-a-restore-for-a-twin.md
+[puts starve]: bugs/puts-starve-on-a-node-short-of-processors.md
+[lost history]: bugs/a-lost-history-outranks-later-puts.md
+[erased record]: bugs/a-leaver-erases-the-only-record-of-a-put.md
+[hidden tombstone]: bugs/a-hidden-tombstone-stalls-a-hand-over.md
