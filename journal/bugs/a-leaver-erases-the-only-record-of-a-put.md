@@ -1,6 +1,6 @@
 # After a rebuild, a disk that has left erases the only record of a put
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: fixed.
 
 ## How it showed
 
@@ -11,15 +11,22 @@ If the disk is still a member, that value is not served.
 
 ## Cause
 
-A disk that has left lets a damaged copy go once two members have its intact pieces (`HandOver::tally`, and `Offer::Unreadable`). The members get scraps, but no record of the loss.
+A disk that had left let a damaged copy go once two members had its intact pieces (`HandOver::tally`, and `Offer::Unreadable`). The members got scraps, but no record of the loss.
 That is right if the map says that they have every write, since the put must then have failed. During a roll call it does not say so: the members are waiting for this very disk.
 
-## Attempts
+## Fix
 
-No change to the product has been tried yet. To keep the entry is not enough, as the roll call would then never end. While `Map::have_every_write` is false of the members, the hand-over should give them a record of the loss, as a round does (`replica/loss.rs`).
-A put that had really failed would then make its key give errors until it is written again.
+If there is no whole to give, and `Map::have_every_write` is false of the members, `HandOver::give_to` gives a record of the loss to each member that answered and lacks the version. The member stores it as a round does (`Replica::record_loss`), and first salvages the value that it replaces.
+A partition that is bound for doubt gets no record, as the doubt already says that writes may be missing. `Offer::Unreadable` is unchanged: it takes two voters, and they have every write.
+
+To keep the entry until the members have every write would not do: the roll call waits for the disk, and the members for the roll call. The record waits for no vote, round or roll call. Like an intact copy, it needs two members that answer and have room.
 
 ## Test
 
-`known_issue_a_disk_that_has_left_erases_the_only_record_of_a_put_after_a_rebuild`, in `crates/sim/tests/cluster/registry_runs.rs`, goes wrong on 22 seeds of 24.
+`a_disk_that_has_left_hands_over_the_only_record_of_a_put_after_a_rebuild`, in `crates/sim/tests/cluster/registry_runs.rs`, went wrong on 22 seeds of 24 without the fix.
 `a_members_rotten_copy_keeps_the_value_before_it_from_being_served_after_a_rebuild` is the same scene with a disk that has not left.
+
+## Cost
+
+A put that had really failed, and has rotted on such a disk, makes its key give errors until it is written again. The value before it is kept as a salvaged value.
+The protocol has a new kind of body, `Source::Lost`. A member that runs an earlier build cannot read it, so that hand-over waits until the member is upgraded.

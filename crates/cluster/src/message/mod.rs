@@ -144,8 +144,8 @@ pub(crate) enum Op {
     Pull { key: Key, version: Version, from: DiskId },
     /// A page of the index. Gives [`Reply::Page`].
     Scan(Scan),
-    /// What a former member has and this one lacks: a tombstone, or a streamed object. Like a copy,
-    /// and unlike a commit, it may be from before the seal. Gives [`Reply::Done`].
+    /// What a former member has and this one lacks: a tombstone, a streamed object, or a loss. Like a
+    /// copy, and unlike a commit, it may be from before the seal. Gives [`Reply::Done`].
     HandOver { key: Key, version: Version, content: Content },
     /// Marks this version as [disputed](Version::disputed), if the disk has it.
     Dispute { key: Key, version: Version },
@@ -216,6 +216,8 @@ pub(crate) enum Source {
     Shared(Box<(Key, Version)>),
     /// Nowhere. Unlike an empty body in the message, this is taken on a full disk.
     Nothing,
+    /// It had this many bytes, and no disk has them all. Only for a hand-over.
+    Lost(u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

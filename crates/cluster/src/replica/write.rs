@@ -155,6 +155,7 @@ impl Handler<'_> {
             Source::Nothing => {
                 Box::pin(self.link(header, Vec::new(), Handle::link_when_full)).await
             }
+            Source::Lost(_) => return Err(Refusal::Missing),
         };
         // A commit that is sent again in a new epoch finds that the first used up its body.
         match response {
@@ -189,6 +190,12 @@ impl Handler<'_> {
     pub(super) async fn take_over(&self, key: Key, version: Version, content: Content) -> Response {
         if matches!(content, Content::Tombstone) {
             self.replica.note_date_to_delete(&key, version).await?;
+        } else if let Content::Object { attributes, body: Source::Lost(size_bytes), .. } = content {
+            let object = Some(ObjectStat { size_bytes, attributes, damaged: true, position: 0 });
+            self.note_return(&key).await?;
+            let route = self.admit(&key, Route::clone).await?;
+            self.replica.record_loss(&route, &key, Stat { version, object }).await?;
+            return self.replica.note_writes_of(&key).await.map(|()| Reply::Done);
         }
         let judged = self.replica.floors.judge(&key, version).await?;
         let submit = |_: &Route| match content {

@@ -221,8 +221,7 @@ fn a_members_rotten_copy_keeps_the_value_before_it_from_being_served_after_a_reb
 }
 
 #[test]
-#[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
-fn known_issue_a_disk_that_has_left_erases_the_only_record_of_a_put_after_a_rebuild() {
+fn a_disk_that_has_left_hands_over_the_only_record_of_a_put_after_a_rebuild() {
     holds_uncached(async |stage| rebuild_with_only_a_rotten_copy(stage, true).await);
 }
 
