@@ -56,7 +56,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
-| [After a rebuild, a disk that has left erases the only record of a put](a-leaver-erases-the-only-record-of-a-put.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | **partly fixed** |
@@ -69,6 +68,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A change of tags that failed takes effect after a later copy onto itself](a-failed-change-of-tags-returns.md) | fixed |
 | [A virtual host in another case, or with a final dot, acts on another bucket](a-host-in-another-spelling.md) | fixed |
 | [A bucket that was recovered and removed again comes back](a-late-revival-undoes-a-removal.md) | fixed |
+| [After a rebuild, a disk that has left erases the only record of a put](a-leaver-erases-the-only-record-of-a-put.md) | fixed |
 | [A member of etcd that is left over hides that the others were restored](a-left-over-member-hides-a-restore.md) | fixed |
 | [A listing shows a new part, and the object is then made of the old one](a-listed-part-is-undone.md) | fixed |
 | [A failed put is shown, and then the old value comes back](a-put-is-shown-and-then-made-void.md) | fixed |
