@@ -5,6 +5,7 @@ Kind: wrong answer. Status: fixed.
 ## How it showed
 
 `cairn-sim restores --seed 44910003953439`, at about f475385. Three disks flushed an upload's record. Two went back with the registry, and the copy on the third rotted. After the rebuild the third was out of the partition, and erased its damaged entry.
+`cairn-sim cluster --seed 69184917183006` showed the same with an object, at 185b6a0. That seed is now in `crates/sim/tests/cluster/seeds.rs`.
 
 The oracle is right to object. The first limit needs that no record of the write is left, and this entry was one. In a scene with an object in place of the upload, a disk that was declared lost says that the members have all it has, and so ends the roll call. The value before an acknowledged put is then served, where an error is due.
 If the disk is still a member, that value is not served.
