@@ -138,6 +138,26 @@ fn a_disk_that_has_left_keeps_the_last_good_copy_though_all_three_members_list_t
     });
 }
 
+/// No get or scrub has met the rot, so the members list the later put as good.
+#[test]
+fn a_disk_that_has_left_keeps_the_value_before_a_put_that_has_rotted_unnoticed() {
+    for is_old in [false, true] {
+        holds_uncached(async move |stage| {
+            let away = leave_with_a_put(&stage, 1000).await?;
+            stage.client(WRITER).put(KEY, 200).await.expect("all are there");
+            if is_old {
+                stage.raise_the_floor().await?;
+            }
+            rot_bytes(&stage, &[B, C, D], &[100]).await;
+            drop(away);
+            until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
+            let found = stage.client(READER).get_salvaged(KEY).await;
+            assert_eq!(found.map(|it| it.map(|it| it.size_bytes)), Ok(Some(1000)));
+            Ok(())
+        });
+    }
+}
+
 /// A is the one disk that could take the seat of B, once it has forgotten its former keys.
 #[test]
 fn an_operator_is_not_told_that_no_disk_is_up_while_one_is_still_handing_over() {
