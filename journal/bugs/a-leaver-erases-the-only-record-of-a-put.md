@@ -30,4 +30,4 @@ To keep the entry until the members have every write would not do: the roll call
 ## Cost
 
 A put that had really failed, and has rotted on such a disk, makes its key give errors until it is written again. The value before it is kept as a salvaged value.
-The protocol has a new kind of body, `Source::Lost`. A member that runs an earlier build cannot read it, so that hand-over waits until the member is upgraded.
+The protocol has a new kind of body, `Source::Lost`.
