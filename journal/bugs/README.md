@@ -41,6 +41,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A restored failed put that cannot be read for a while undoes a conditional write](a-restored-put-that-cannot-be-read-for-a-while.md) | fixed |
 | [A restored disk ends an upload whose only commit has rotted](a-rotten-commit-ends-an-upload.md) | fixed |
 | [A backup that is taken one node at a time, as the guide said, lacks objects](a-slow-backup-lacks-objects.md) | fixed |
+| [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A node of an earlier build joins the cluster, and misreads the map in silence](an-earlier-build-misreads-the-map.md) | fixed |
 | [Below the floor, a disk that has left erases an older value though the newer one has rotted](an-older-value-goes-before-the-newer-is-read.md) | fixed |
 | [With one leaf of the index lost, `check-disk --export` saves nothing](check-disk-stops-at-a-lost-leaf.md) | fixed |

@@ -181,7 +181,8 @@ impl Maintenance {
     async fn review_salvage(&self, salvage: &Key, kept: Version) {
         let key = key::as_kind(salvage, Kind::Object);
         let outdated = match self.replica.store.stat(key.clone()).await {
-            Ok(Some(stat)) => stat.version > kept && !stat.is_damaged(),
+            Ok(Some(stat)) if stat.version <= kept || stat.is_damaged() => false,
+            Ok(Some(stat)) => stat.object.is_none() || self.is_intact(&key, stat).await,
             // This disk may have yet to copy the key, or may have dropped its tombstone.
             Ok(None) => self.coordinator.stat(&key, false).await == Ok(None),
             Err(_) => false,
@@ -189,6 +190,13 @@ impl Maintenance {
         if outdated {
             self.coordinator.erase(salvage).await.ok();
         }
+    }
+
+    /// An index knows nothing of rot that nobody has met.
+    async fn is_intact(&self, key: &Key, listed: Stat) -> bool {
+        let Ok(Some(own)) = self.replica.store.open(key.clone()).await else { return false };
+        own.stat().version == listed.version
+            && can_read(&own, 0..listed.size_bytes()).await.is_some()
     }
 
     /// Whether its object is whole again, or has been replaced. A write that the members lack may yet

@@ -138,7 +138,8 @@ fn a_disk_that_has_left_keeps_the_last_good_copy_though_all_three_members_list_t
     });
 }
 
-/// No get or scrub has met the rot, so the members list the later put as good.
+/// No get or scrub has met the rot, so the members list the later put as good. With one of them away,
+/// the key is settled by itself.
 #[test]
 fn a_disk_that_has_left_keeps_the_value_before_a_put_that_has_rotted_unnoticed() {
     for is_old in [false, true] {
@@ -149,10 +150,19 @@ fn a_disk_that_has_left_keeps_the_value_before_a_put_that_has_rotted_unnoticed()
                 stage.raise_the_floor().await?;
             }
             rot_bytes(&stage, &[B, C, D], &[100]).await;
+            let d_is_away = stage.isolate(D);
             drop(away);
             until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
-            let found = stage.client(READER).get_salvaged(KEY).await;
-            assert_eq!(found.map(|it| it.map(|it| it.size_bytes)), Ok(Some(1000)));
+            let salvaged = async || {
+                let found = stage.client(READER).get_salvaged(KEY).await;
+                found.map(|it| it.map(|it| it.size_bytes))
+            };
+            assert_eq!(salvaged().await, Ok(Some(1000)), "the hand-over has erased it");
+
+            drop(d_is_away);
+            sleep(stage.layout.config.sweep_every * 4).await;
+            assert_eq!(stage.client(READER).get(KEY).await, Err(Error::Damaged));
+            assert_eq!(salvaged().await, Ok(Some(1000)), "a sweep has erased it");
             Ok(())
         });
     }
