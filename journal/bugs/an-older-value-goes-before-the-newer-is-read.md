@@ -12,3 +12,5 @@ Had every copy rotted, there would have been no older value to salvage.
 **Test.** `a_disk_that_has_left_keeps_the_value_before_a_put_that_has_rotted_unnoticed`, in `crates/sim/tests/cluster/handing_over.rs`.
 
 **Cost.** Two reads of each object that was replaced while the disk was away for long.
+
+Attacked, by reading: the members that are asked include one that is up but silent, so it can now stall such a hand-over. Nothing is lost. Above the floor, `still_heard` leaves it out; that has not been done here.
