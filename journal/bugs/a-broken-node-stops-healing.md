@@ -1,6 +1,6 @@
 # A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The embedded registry cannot be opened again while a child process starts, and a test fails by chance
 
-Kind: checks. Status: fixed.
+Kind: checks. Status: fixed. Found by: CI.
 
 **How it showed.** CI failed once in `the_embedded_registry_begins_a_run_whenever_it_opens`, with "another process is using it", just after the test had closed the registry.
 

@@ -1,6 +1,6 @@
 # With no fault, a conditional completion ends its upload and makes no object
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** A completion with `If-None-Match: *` got 503, and its repeat `NoSuchUpload`, with no object: 34 uploads of 5,885, with a seal every second.
 

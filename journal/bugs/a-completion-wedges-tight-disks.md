@@ -1,6 +1,6 @@
 # A large completion on tight disks, just after a node has died, leaves every put and the abort with 507
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A console link reads another owner's object after its bucket's name is reused
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A copy onto itself shows the tags of an earlier object
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** Two puts of a key were dated in the same millisecond. The first was tagged, and the second copied onto itself. The copy had the tags of the first.
 

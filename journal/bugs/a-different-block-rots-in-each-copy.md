@@ -1,6 +1,6 @@
 # An object can be neither read nor repaired if a different block rots in each copy
 
-Kind: lost data. Status: partly fixed.
+Kind: lost data. Status: partly fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** One bit was flipped in each copy, in three different blocks of one window. Gets gave 500 or broke off, and a scrub mended nothing, though each block was intact on two disks.
 

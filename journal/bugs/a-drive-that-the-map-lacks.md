@@ -1,6 +1,6 @@
 # Old values are served while a drive that was added after the backup fails or is unplugged
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: not recorded.
 
 ## How it showed
 

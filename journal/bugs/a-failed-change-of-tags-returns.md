@@ -1,6 +1,6 @@
 # A change of tags that failed takes effect after a later copy onto itself
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** DeleteObjectTagging failed on one node. A copy onto itself was acknowledged, and its tags were read. When the node returned they vanished: 23 objects of 136.
 

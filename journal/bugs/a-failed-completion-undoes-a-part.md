@@ -1,6 +1,6 @@
 # A completion that has failed undoes a part that was acknowledged later
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** A completion got 503, and a get 404. A new part 1 was acknowledged. The second completion got `NoSuchUpload`, and the object had the old part: 48 uploads of 186.
 

@@ -1,6 +1,6 @@
 # With buffered I/O, what a failed flush left in the page cache is acknowledged later
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

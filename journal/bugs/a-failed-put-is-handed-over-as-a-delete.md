@@ -1,6 +1,6 @@
 # A former member hands a failed put over as a delete
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: whoever attacked the fix for failed writes that undo tags.
 
 **How it showed.** In a staged attack on [an unreleased fix](a-failed-write-undoes-tags.md). A former member had begun to hand over when all three members were recorded as silent, though they served. The acknowledged value was deleted, on 23 seeds of 24.
 

@@ -1,6 +1,6 @@
 # A put or delete that failed comes back with a disk, and undoes tags that were acknowledged later
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** A write failed on one node, which was replaced. Tags were set, and the node returned. The failed write replaced the object and its tags, on 80 keys of 80.
 

@@ -1,6 +1,6 @@
 # `trust-registry` on a registry that was restored gives old values
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: open. Found by: not recorded.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # One flipped bit in the last commit of the last current disk turns all its keys into errors
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

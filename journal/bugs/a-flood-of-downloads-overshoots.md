@@ -1,6 +1,6 @@
 # A flood of downloads or copies takes a node over its memory for clients
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a test on real processes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A device that has grown is lost with its first superblock area
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Under load, a lost disk's hand-over begins again and again
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the independent check of the promises.
 
 ## How it showed
 

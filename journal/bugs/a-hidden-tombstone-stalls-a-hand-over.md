@@ -1,6 +1,6 @@
 # A lost disk never finishes its hand-over, so `accept-survivors` is refused for ever
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A virtual host in another case, or with a final dot, acts on another bucket
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A disk that hangs counts as up for ever, and is never rebuilt
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A hung disk stalls the hand-over of leftovers, and with it its own rebuild
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the independent check of the promises.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The last report of a dead node undoes `give-up`
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a test in the simulator.
 
 ## How it showed
 

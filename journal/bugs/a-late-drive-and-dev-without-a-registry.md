@@ -1,6 +1,6 @@
 # A drive that appears late is never opened, and `dev` with a lost registry writes no `cluster.json`
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

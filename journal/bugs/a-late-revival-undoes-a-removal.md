@@ -1,6 +1,6 @@
 # A bucket that was recovered and removed again comes back
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: not recorded.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a rebuild, a disk that has left erases the only record of a put
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

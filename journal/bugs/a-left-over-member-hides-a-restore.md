@@ -1,6 +1,6 @@
 # A member of etcd that is left over hides that the others were restored
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: whoever attacked the fix for restored registries.
 
 ## How it showed
 

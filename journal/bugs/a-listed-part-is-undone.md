@@ -1,6 +1,6 @@
 # A listing shows a new part, and the object is then made of the old one
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the independent check of the promises.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A long get fails after 20 s if its source is cut off just as its key is overwritten
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a test in the simulator.
 
 **How it showed.** At one seed of `no_request_through_the_other_nodes_fails_or_takes_a_second`, a get of three windows waited 20 s and failed, with one node at fault.
 

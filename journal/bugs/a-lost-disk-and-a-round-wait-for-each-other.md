@@ -1,6 +1,6 @@
 # A lost disk with a removed bucket's tombstone and its restored members wait for each other
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

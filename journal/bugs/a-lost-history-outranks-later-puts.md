@@ -1,6 +1,6 @@
 # A disk that was declared lost after a restore returns, and undoes later puts
 
-Kind: lost data. Status: open.
+Kind: lost data. Status: open. Found by: the simulator's random runs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node that has moved exits with a false "is running at"
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the independent check of the promises.
 
 **How it showed.** On real processes, etcd was wiped while a node that had a new address waited 4 s for its old address to stay silent. The node exited with "n4 is running at" the old address. Starting it again cured it.
 

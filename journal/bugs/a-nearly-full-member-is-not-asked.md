@@ -1,6 +1,6 @@
 # Puts fail for a moment after a nearly full member has returned
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the independent check of the promises.
 
 **How it showed.** In an [outside check](../checking-the-promises-again.md), two puts got `503 ServiceUnavailable` within 21 ms. The cluster was whole, the machine was busy, and three of four disks were 96% full. Neither put took effect.
 The same was then staged on real processes. After one node was paused for 0.6 s, puts through the others sometimes failed for up to 0.7 s more. With disks about 80% full, none failed. Commit c8219df does the same.

@@ -1,6 +1,6 @@
 # A cluster that is restored whole serves old values while a node that joined after the backup is away
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: open. Found by: the review of commit 13e223f.
 
 ## How it showed
 

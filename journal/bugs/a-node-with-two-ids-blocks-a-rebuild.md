@@ -1,6 +1,6 @@
 # The registry cannot be rebuilt if two histories gave one node different ids
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After drives are renumbered, `declare-lost` by path loses the healthy disk too
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The holder of a presigned URL changes how a browser treats the object
 
-Kind: security. Status: partly fixed.
+Kind: security. Status: partly fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A put after a delete is dated before the deleted object
 
-Kind: wrong answer. Status: partly fixed.
+Kind: wrong answer. Status: partly fixed. Found by: the independent check of the promises.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A failed put is shown, and then the old value comes back
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: not recorded.
 
 **How it showed.** Found by reading, and then staged. A put fails when it has reached one disk, which cannot read it for a while and begins to [make it void](../a-failed-put-that-rots.md).
 The fault passes before the void is committed. A get copies the put to the other members and shows it. Then the void brings back the value before it.

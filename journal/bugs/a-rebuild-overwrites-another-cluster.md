@@ -1,6 +1,6 @@
 # `rebuild-registry` overwrites another cluster's registry
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A rebuild with too little room goes past 95%, and puts are refused
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a test in the simulator.
 
 ## How it showed
 

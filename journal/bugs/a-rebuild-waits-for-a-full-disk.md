@@ -1,6 +1,6 @@
 # A rebuild or a drain waits for ever for one full disk, though others have room
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: whoever attacked the fix for moves that wait for each other.
 
 ## How it showed
 

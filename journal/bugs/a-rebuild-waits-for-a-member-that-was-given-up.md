@@ -1,6 +1,6 @@
 # A rebuild or a repair waits ten quorum timeouts for a member that has been given up
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a test in the simulator.
 
 ## How it showed
 

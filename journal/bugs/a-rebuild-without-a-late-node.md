@@ -1,6 +1,6 @@
 # A registry that is rebuilt without naming a node that joined late serves old values
 
-Kind: wrong answer. Status: partly fixed.
+Kind: wrong answer. Status: partly fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A removed bucket comes back public, or a recovered one is lost, if a client has taken the name `NAME-recovered-ID`
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: whoever attacked the fix for old disks that remove a recovered bucket.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A delete is told that its bucket does not exist, though it has deleted the object
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the independent check of the promises.
 
 ## How it showed
 

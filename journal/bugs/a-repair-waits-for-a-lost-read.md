@@ -1,6 +1,6 @@
 # A repair whose read was lost waits ten times the quorum timeout, and the disk's other repairs wait behind it
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a test in the simulator.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A part that is sent again makes a completion hang, for minutes if it is large
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** With no fault, a part was sent again while its upload of 120 MiB was completed. The completion got 503 after 30 s, and held its key's queue meanwhile.
 

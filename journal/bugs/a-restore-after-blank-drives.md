@@ -1,6 +1,6 @@
 # After one start on blank drives, a restore never ends
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Restoring a backup erases the buckets that were removed since
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

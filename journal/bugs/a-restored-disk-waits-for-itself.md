@@ -1,6 +1,6 @@
 # A restored disk never catches up, as a key that it must hand over waits for it
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: whoever attacked the fix for failed puts that a second restore brings back.
 
 **How it showed.** In staged attacks on [an unreleased fix](a-second-restore-brings-a-failed-put-back.md). The partition stayed with two copies.
 

@@ -1,6 +1,6 @@
 # A restored failed put that cannot be read for a while undoes a conditional write
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: whoever attacked the fix for failed puts that a second restore brings back.
 
 **How it showed.** In a staged attack on [an unreleased fix](a-second-restore-brings-a-failed-put-back.md), on all 24 seeds. A restored disk could not read a failed put, and later could. That replaced a conditional write which had been acknowledged in between.
 

@@ -1,6 +1,6 @@
 # Members go on serving old values after they have learned that their registry was restored
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: whoever attacked the fix for restored registries.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A registry that is restored together with machines is believed, and old values are served
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

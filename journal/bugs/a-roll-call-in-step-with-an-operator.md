@@ -1,6 +1,6 @@
 # A node never answers a roll call while somebody keeps offering it a drive that it cannot use
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

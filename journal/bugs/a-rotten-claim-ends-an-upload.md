@@ -1,6 +1,6 @@
 # An upload ends with no object if every copy of its failed completion's claim rots
 
-Kind: lost data. Status: partly fixed.
+Kind: lost data. Status: partly fixed. Found by: whoever attacked the fix for completions that destroy their upload.
 
 **How it showed.** Staged. A completion gets 503 after its claim was stored. The claim rots on every member that has it before anybody finishes it. The repeat finds no upload, and there is no object.
 

@@ -1,6 +1,6 @@
 # A restored disk ends an upload whose only commit has rotted
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: not recorded.
 
 **How it showed.** Staged. A completion fails when its commit has reached one member, and that copy rots. Another member is restored with a failed put of the key, offers it, and is destroyed before it has given it.
 The upload was gone, and the key had its old value.

@@ -1,6 +1,6 @@
 # A failed put that a second restore brings back undoes an acknowledged conditional write
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 **How it showed.** A disk was restored to before a put that had failed on it, a put with `If-Match` was acknowledged, and the disk was restored to after the failed put. 150 keys of 150 read as the failed put.
 

@@ -1,6 +1,6 @@
 # A disk that serves through a rebuild votes before it has told of a removed bucket
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: whoever attacked the fix for old disks that remove a recovered bucket.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A backup that is taken one node at a time, as the guide said, lacks objects
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: a tester who followed the runbooks.
 
 ## How it showed
 

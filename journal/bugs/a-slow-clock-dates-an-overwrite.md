@@ -1,6 +1,6 @@
 # After an overwrite through a node with a slow clock, the new value passes for the old
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** An object was overwritten through a node whose clock was 8 s slow. With the old date, `If-Modified-Since` gave 304 and `If-Unmodified-Since` gave 206.
 

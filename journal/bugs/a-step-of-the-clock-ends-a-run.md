@@ -1,6 +1,6 @@
 # A small step of etcd's clock counts as a restart, and can fail a test by chance
 
-Kind: checks. Status: fixed.
+Kind: checks. Status: fixed. Found by: whoever attacked the fix for restored registries.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A streamed put that begins just after a move has ended fails if one node is away
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a test in the simulator.
 
 ## How it showed
 

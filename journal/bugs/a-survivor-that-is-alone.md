@@ -1,6 +1,6 @@
 # A last disk serves nothing until the other two are declared lost
 
-Kind: hang or crash. Status: open.
+Kind: hang or crash. Status: open. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

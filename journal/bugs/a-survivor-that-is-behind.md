@@ -1,6 +1,6 @@
 # A last disk that has missed some writes gives errors for all its keys
 
-Kind: hang or crash. Status: open.
+Kind: hang or crash. Status: open. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A sweep erases a salvaged value on the word of a copy that has rotted
 
-Kind: lost data. Status: partly fixed.
+Kind: lost data. Status: partly fixed. Found by: the simulator's test of a related bug.
 
 **How it showed.** In the scene of [a related bug](an-older-value-goes-before-the-newer-is-read.md), on 4 seeds of 24. Every copy of a put had rotted, and the value before it was salvaged. One member had not yet met its rot, and its sweep deleted the salvaged value on all three.
 

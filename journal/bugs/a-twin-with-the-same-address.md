@@ -1,6 +1,6 @@
 # A second machine with a node's file acts as that node, and its healthy disk is recorded as lost
 
-Kind: lost data. Status: partly fixed.
+Kind: lost data. Status: partly fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

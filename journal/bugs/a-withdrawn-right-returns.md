@@ -1,6 +1,6 @@
 # A right that was withdrawn returns when the registry and the nodes' folders are restored
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a rebuild that lost a floor, accepting the survivors can bring deleted values back
 
-Kind: wrong answer. Status: partly fixed.
+Kind: wrong answer. Status: partly fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # During a restore the next step is not named, or the advice gives up healthy disks
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a tester who followed the runbooks.
 
 All of these showed while [following the runbooks](../following-the-runbooks.md).
 

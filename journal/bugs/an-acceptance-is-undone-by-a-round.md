@@ -1,6 +1,6 @@
 # `accept-survivors` says that it has accepted, and the partition is in doubt again at once
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a test in the simulator.
 
 **How it showed.** In two scenes of `forgotten_floors.rs`, on 15 and 2 seeds of 24, once [members that have left](members-that-left-answer-for-lost-keys.md#members-that-have-no-note) said so in a doubt too.
 Older keys went on giving errors after the acceptance.

@@ -1,6 +1,6 @@
 # A scenario of the short audit fails now and then, as it forbids a doubt that is right
 
-Kind: checks. Status: fixed.
+Kind: checks. Status: fixed. Found by: the short audit.
 
 ## How it showed
 

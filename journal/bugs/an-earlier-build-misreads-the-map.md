@@ -1,6 +1,6 @@
 # A node of an earlier build joins the cluster, and misreads the map in silence
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: not recorded.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A rebuild puts empty partitions in doubt, though no disk has lost anything
 
-Kind: hang or crash. Status: partly fixed.
+Kind: hang or crash. Status: partly fixed. Found by: a test on real processes.
 
 ## How it showed
 

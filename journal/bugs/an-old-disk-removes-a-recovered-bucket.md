@@ -1,6 +1,6 @@
 # An old disk removes a bucket that has come back, with what was written to it since
 
-Kind: lost data. Status: partly fixed.
+Kind: lost data. Status: partly fixed. Found by: not recorded.
 
 ## How it showed
 

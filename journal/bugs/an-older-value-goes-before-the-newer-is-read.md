@@ -1,6 +1,6 @@
 # Below the floor, a disk that has left erases an older value though the newer one has rotted
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the simulator's random runs.
 
 **How it showed.** `cluster` seed 38336039504543, one of about 70,000. A lost disk had the value before an acknowledged put. A member's copy of that put had rotted unnoticed, and the disk was formatted with fewer than two good copies left.
 Had every copy rotted, there would have been no older value to salvage.

@@ -1,6 +1,6 @@
 # A bucket's owner fills etcd in two minutes, and then no key can be revoked
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node freezes while nobody reads its log
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

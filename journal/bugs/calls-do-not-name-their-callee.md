@@ -1,6 +1,6 @@
 # A node at a dead node's address is taken for both
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

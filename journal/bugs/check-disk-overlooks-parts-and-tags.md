@@ -1,6 +1,6 @@
 # `check-disk` passes a disk with damaged parts or tags
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

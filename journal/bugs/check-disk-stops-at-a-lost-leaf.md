@@ -1,6 +1,6 @@
 # With one leaf of the index lost, `check-disk --export` saves nothing
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Conditional writes of two unrelated keys make each other fail
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** With one writer for each of two keys, and flushes of 300 ms, 20 writes took 23 s and one failed.
 

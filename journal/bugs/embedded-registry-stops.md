@@ -1,6 +1,6 @@
 # The embedded registry stops for good after its disk was full
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A former member erases its copy on the word of a single member
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A partition gives errors with one node away while a move is not ratified
 
-Kind: hang or crash. Status: partly fixed.
+Kind: hang or crash. Status: partly fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # With etcd and every `state_dir` lost, intact disks cannot be used again
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # With etcd over its quota `status` says "whole", and healthy disks are given up afterwards
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Once every node has a new address, no command works
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

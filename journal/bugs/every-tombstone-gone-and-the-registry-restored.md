@@ -1,6 +1,6 @@
 # A deleted value returns when every disk with its tombstone is destroyed and the registry is restored
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: open. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # An overloaded node closes connections where it should answer `SlowDown`
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: not recorded.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A lost disk whose reads all fail is waited for without end
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a tester of earlier fixes, who had not written them.
 
 ## How it showed
 

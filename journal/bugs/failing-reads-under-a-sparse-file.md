@@ -1,6 +1,6 @@
 # On a sparse file, a spell of failing reads makes garbage collection destroy good objects
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A lost disk stops handing over at an unreadable leaf of its index, and is formatted with good keys on it
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

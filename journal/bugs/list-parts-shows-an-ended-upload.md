@@ -1,6 +1,6 @@
 # ListParts shows an upload that has ended as open, with parts missing
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** With no fault, under load: a listing that overlapped a completion or an abort answered 200 with too few parts.
 

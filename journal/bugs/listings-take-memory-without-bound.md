@@ -1,6 +1,6 @@
 # Listings, and batches of deletes, take memory without bound
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A client's long changes of the map starve revocations
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

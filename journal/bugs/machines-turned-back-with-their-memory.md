@@ -1,6 +1,6 @@
 # Machines that are turned back with their memory can serve old values
 
-Kind: wrong answer. Status: open.
+Kind: wrong answer. Status: open. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

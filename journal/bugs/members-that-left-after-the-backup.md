@@ -1,6 +1,6 @@
 # A rebuild from old folders erases a partition whose members have all been replaced since
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the developer who fixed the acceptance of survivors after a forgotten floor, in attacking that fix.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a rebuild from an old map, members that have left a partition say that its lost objects never existed
 
-Kind: wrong answer. Status: partly fixed.
+Kind: wrong answer. Status: partly fixed. Found by: whoever attacked the fix for slow backups.
 
 **How it showed.** In a scene, on 24 seeds of 24. A partition moves to three other disks, which then go back to images from before the move. The registry is rebuilt from a map that is older than the move too,
 as the copies on the disks may be when only [a slow backup](a-slow-backup-lacks-objects.md) is left. Gets of its objects gave 404, and nothing was in doubt.

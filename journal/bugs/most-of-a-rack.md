@@ -1,6 +1,6 @@
 # A rack that has lost most of its nodes leaves partitions at two copies
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # On well-filled disks, moves wait for each other for ever
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

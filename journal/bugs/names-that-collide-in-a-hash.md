@@ -1,6 +1,6 @@
 # Names that collide in a hash stall gets in every bucket
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Puts are refused for a while after a node returns to a small, well-filled cluster
 
-Kind: hang or crash. Status: open.
+Kind: hang or crash. Status: open. Found by: the independent check of the promises, at commit 13e223f.
 
 ## How it showed
 

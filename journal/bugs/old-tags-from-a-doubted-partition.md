@@ -1,6 +1,6 @@
 # Old tags are served from a partition that comes into doubt during the read
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the simulator's random runs, in the review of commit 13e223f.
 
 **How it showed.** In the simulator, seed 173906446749280: a read of tags had its object, and both disks with the newest tags were then rolled back, on record. It gave the older tags.
 

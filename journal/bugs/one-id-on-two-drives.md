@@ -1,6 +1,6 @@
 # One id on two drives of a node stops the roll call
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The cluster's oracle lets pass more than the three limits allow
 
-Kind: checks. Status: partly fixed.
+Kind: checks. Status: partly fixed. Found by: a reviewer who read the oracles, and had not written them.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Overloaded with objects of about 1 MiB, a node serves almost nothing, and blames its replicas
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Some requests are neither honoured nor refused
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

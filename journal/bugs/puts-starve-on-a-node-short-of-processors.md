@@ -1,6 +1,6 @@
 # Overloaded and short of processors, a node serves gets and almost no large puts
 
-Kind: hang or crash. Status: partly fixed.
+Kind: hang or crash. Status: partly fixed. Found by: the independent check of the promises.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A key that creates and removes buckets makes the map grow without end
 
-Kind: security. Status: partly fixed.
+Kind: security. Status: partly fixed. Found by: not recorded.
 
 ## How it showed
 

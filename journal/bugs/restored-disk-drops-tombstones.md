@@ -1,6 +1,6 @@
 # A restored disk drops its tombstones before it has caught up, and deleted values return
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

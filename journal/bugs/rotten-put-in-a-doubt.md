@@ -1,6 +1,6 @@
 # In a partition that is in doubt, an acknowledged put that rots is taken for a failed one and deleted
 
-Kind: lost data. Status: fixed.
+Kind: lost data. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a crash of all, rounds left out peers that had opened, and a test could fail by chance
 
-Kind: checks. Status: fixed.
+Kind: checks. Status: fixed. Found by: not recorded.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A node with no disks aborts when given one, and three bad settings pass
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # On very slow disks a node lets the whole crowd in between two batches, or refuses all of it
 
-Kind: hang or crash. Status: partly fixed.
+Kind: hang or crash. Status: partly fixed. Found by: the long audit.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A signal ends a node with nothing in its log, and SIGHUP is one of them
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the independent check of the promises.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A slow get is cut off when its key is overwritten
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** A client read 32 MiB at 10 KiB/s, and the key was overwritten. The connection ended after 4 MiB.
 

@@ -1,6 +1,6 @@
 # On a nearly full disk small puts starve a large write, so that no flush ends and memory grows without bound
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

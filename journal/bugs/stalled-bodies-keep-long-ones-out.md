@@ -1,6 +1,6 @@
 # While a node sheds load, transfers whose clients have stopped keep all long ones out
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: not recorded.
 
 **How it showed.** With six floods of unread downloads at once on one drive, an honest client's put of 8 MiB got `SlowDown` in up to a third of the runs.
 

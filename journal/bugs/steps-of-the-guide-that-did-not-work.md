@@ -1,6 +1,6 @@
 # Four steps of the guide do not work as written
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: a tester who followed the runbooks (three steps), and the tests on real processes (the fourth).
 
 The first three showed while [following the runbooks](../following-the-runbooks.md). The last made the tests of `faults/restored.rs` fail now and then.
 

@@ -1,6 +1,6 @@
 # Stopping all nodes at once cuts short the requests under way
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Anybody can fill the log at 100 MiB a second
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

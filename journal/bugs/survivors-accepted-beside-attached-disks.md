@@ -1,6 +1,6 @@
 # `accept-survivors` gives up writes that are on attached disks
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Reading the tags of a salvaged value never ends
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** In a test: a read of tags with `x-cairn-read: possibly-stale` had no answer in two minutes, if the salvaged value had been written conditionally.
 

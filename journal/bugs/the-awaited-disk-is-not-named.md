@@ -1,6 +1,6 @@
 # `status` does not say which lost disk the members are waiting for
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: not recorded.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The simulator fails a run in which tags were replaced before they were stored, and then lost within a limit
 
-Kind: checks. Status: fixed.
+Kind: checks. Status: fixed. Found by: the simulator's random runs.
 
 **How it showed.** Seeds 269911987232822 and 9719000033. In the first, all three disks went back and an operator accepted that.
 

@@ -1,6 +1,6 @@
 # The scrub starts again whenever a disk is opened, and is too slow for a full one
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # The store's oracle knows no cause for damage when one fault takes a batch of moves and its echo
 
-Kind: checks. Status: fixed.
+Kind: checks. Status: fixed. Found by: the simulator's random runs, in the review of commit 13e223f.
 
 ## How it showed
 

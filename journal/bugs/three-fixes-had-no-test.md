@@ -1,6 +1,6 @@
 # Three earlier fixes had no test
 
-Kind: checks. Status: fixed.
+Kind: checks. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** Each had been found by a seed or by reasoning. A seed takes another course after any change, so nothing guarded them.
 

@@ -1,6 +1,6 @@
 # A disk that is too full to catch up gives errors with one node away
 
-Kind: hang or crash. Status: partly fixed.
+Kind: hang or crash. Status: partly fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

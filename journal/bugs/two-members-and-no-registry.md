@@ -1,6 +1,6 @@
 # Two healthy members serve nothing while the third and the registry are both down
 
-Kind: hang or crash. Status: open.
+Kind: hang or crash. Status: open. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

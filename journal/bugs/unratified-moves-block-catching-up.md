@@ -1,6 +1,6 @@
 # Moves that cannot be ratified keep members from catching up
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Uploads that trickle, stop or hang up keep room from everybody else
 
-Kind: security. Status: fixed.
+Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** With one presigned URL, 24 uploads declared up to 2 GiB each and then trickled. Other puts got 507 on empty disks. Uploads that hung up did the same for a minute, and so did a crowd that each sent one window and stopped.
 

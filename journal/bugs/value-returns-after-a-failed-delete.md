@@ -1,6 +1,6 @@
 # A value comes back after its delete, when the floor stops between two epochs
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # `cairn verify` passes a wrong 416 and a wrong ETag
 
-Kind: checks. Status: fixed.
+Kind: checks. Status: fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 

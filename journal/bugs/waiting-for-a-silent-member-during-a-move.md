@@ -1,6 +1,6 @@
 # While a partition moves, a request waits for a silent member that it could do without
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: whoever looked into a silence in the soak test.
 
 ## How it showed
 

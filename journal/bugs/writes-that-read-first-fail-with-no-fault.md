@@ -1,6 +1,6 @@
 # Conditional writes, completions and aborts get 503 in a whole cluster with no fault
 
-Kind: hang or crash. Status: fixed.
+Kind: hang or crash. Status: fixed. Found by: the independent check of the promises, at commit 13e223f.
 
 **How it showed.** Under load, a few such writes got 503 within a quarter of a second. No answer was wrong.
 

@@ -1,6 +1,6 @@
 # `status` says that no disk is up while healthy disks are handing over
 
-Kind: wrong answer. Status: fixed.
+Kind: wrong answer. Status: fixed. Found by: not recorded.
 
 ## How it showed
 
