@@ -35,6 +35,8 @@ REACHED = ["disk_moved_bytes", "repairs", "read_repairs", "resumed_streams", "fe
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary", type=lambda path: Path(path).resolve(strict=True))
+    # Off by default, as it checks less. Turn it on when time is short. No saving of time is
+    # recorded. See `journal/independent-check.md`.
     parser.add_argument("--short", action="store_true", help="run a few scenarios for each promise, as CI does")
     parser.add_argument("--seconds", type=int, help="of each run of random faults: 300, or 45 with --short")
     parser.add_argument("--seed", type=int, default=1)

@@ -35,6 +35,8 @@ pub struct SetupArgs {
     /// The S3 port of hosts that name none. The next two are used too
     #[arg(long, value_name = "P", default_value_t = 9000)]
     port: u16,
+    // Off by default, as clients must then be given the authority. Turn it on unless their network
+    // is trusted. `Config::tls` has the figures, from `journal/who-may-do-what.md`.
     /// Serve S3 and the console over TLS, signed by an authority that is made in the folder
     #[arg(long)]
     tls: bool,

@@ -38,6 +38,10 @@ pub fn memory_bytes() -> u64 {
 
 /// Logs to standard error, as much as `CAIRN_LOG` says.
 pub fn start_logging() {
+    // Levels below `info` help to trace a fault, so ask for them while looking into one. They are
+    // off by default for their volume, and the `SILENCED` libraries because a stranger could make
+    // them write 57 MiB in half a second (`journal/bugs/strangers-fill-the-log.md`). No gain was
+    // measured.
     let asked = std::env::var("CAIRN_LOG").ok().filter(|text| !text.is_empty());
     let filter = asked.and_then(|text| EnvFilter::try_new(format!("{SILENCED},{text}")).ok());
     let filter = filter.unwrap_or_else(|| format!("{SILENCED},info").into());
@@ -47,6 +51,8 @@ pub fn start_logging() {
         .with_ansi(std::io::stderr().is_terminal())
         // Reporting that the log cannot be written would panic, and a full log is no reason to.
         .log_internal_errors(false);
+    // JSON is off by default, as people read plain lines more easily. Turn it on if a program
+    // collects the log. No gain was measured, and there is no journal entry.
     if std::env::var_os("CAIRN_LOG_FORMAT").is_some_and(|format| format == "json") {
         logger.json().flatten_event(true).init();
     } else {

@@ -46,6 +46,9 @@ pub struct Read {
     pub range: ByteRange,
     /// Answer with what the last survivor of three replicas has, rather than with
     /// [`Error::PossiblyStale`].
+    ///
+    /// Off by default, as the answer may be old. Ask for it when an old value is better than none.
+    /// No gain was measured. See `journal/a-failed-put-that-rots.md`.
     pub possibly_stale: bool,
 }
 

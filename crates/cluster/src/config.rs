@@ -34,6 +34,12 @@ pub struct Config {
     pub behind_after: Duration,
     /// Whether a machine may be restored from a snapshot with its memory. If so, two members are no
     /// proof: every read also hears the third, or has the registry confirm the two.
+    ///
+    /// `false` saves a call for each get and put, and lets two members serve reads while the third
+    /// and the registry are both down. That shortcut is off by default, as reads could be old after
+    /// such a restore. Take it only on physical machines. The gain in speed is not settled: the
+    /// median of three runs was 45,321 operations a second against 41,506, but the ranges overlap.
+    /// See `journal/hearing-the-third-member.md`.
     pub memory_snapshots: bool,
     /// The least time before a read turns to another replica. It adapts upwards from here.
     pub min_hedge: Duration,

@@ -43,6 +43,13 @@ pub struct Upkeep {
     /// Each further opening before a pass has ended halves it, so restarts cannot put the scrub off.
     pub first_scrub_after: Duration,
     /// How fast a disk is scrubbed at most. Without it, as fast as `scrub_every` needs.
+    ///
+    /// A limit leaves clients more of the disk: by arithmetic, the scrub of a full disk of 16 TB
+    /// takes an eighth of its time. Off by default, as a pass may then outlast `scrub_every` (19
+    /// days at 8 MiB/s). Set it if latency matters more than finding rot early. See
+    /// `journal/bugs/the-scrub-never-reaches-the-end.md`. The gain at today's pace was not
+    /// measured; at the earlier, slower one, no scrub at all saved only 2 to 3 ms of p99
+    /// (`journal/a-drives-mechanics.md`).
     pub scrub_bytes_per_second: Option<u64>,
     /// How many of a disk's last writes a round lists at first. It goes further back if it must.
     pub first_listing_writes: u64,

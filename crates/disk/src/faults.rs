@@ -8,6 +8,10 @@ use crate::crash::Fate;
 use crate::{Command, IoError};
 
 /// How a disk misbehaves. Rates are chances for each request, from 0 to 1.
+///
+/// All are off by default, as they harm data. Only tests turn them on, to reach the code that
+/// handles a bad disk, and they have no other gain to measure. They have no journal entry of their
+/// own.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {

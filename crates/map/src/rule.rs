@@ -3,6 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 /// A rule that a simulation can switch off, with [`Map::omitting`](crate::Map::omitting).
+///
+/// None is left out by default, as each omission breaks a promise. Only tests leave one out, to
+/// show that they would notice, and there is no other gain to measure. See
+/// `journal/simulating-the-cluster.md`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Rule {
     /// A get whose replicas disagree writes the newer version to a quorum before it answers.

@@ -24,6 +24,11 @@ pub struct Bucket {
     /// in another history of the map its name could go to another bucket, or its removal go through.
     pub opened_at: Epoch,
     /// Keys that share this many leading path segments share a partition. Zero spreads every key.
+    ///
+    /// A listing within one group then asks one partition, and not every disk. Zero is the default,
+    /// as a large group would crowd its partition. Set it if keys fall into many small folders that
+    /// are listed often. The gain was not measured; `journal/scaling-out.md` notes what listings
+    /// cost without it.
     pub grouping_depth: u8,
     /// Since when it takes no writes, while somebody checks that it is empty and may be removed.
     pub closing: Option<Epoch>,
@@ -96,6 +101,9 @@ impl FromStr for Right {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketAccess {
     /// Whether anybody may read it, even without a key.
+    ///
+    /// Off by default, as it shows the bucket to everybody. Turn it on to publish objects without
+    /// signing URLs. No gain was measured. See `journal/who-may-do-what.md`.
     pub public_read: bool,
     /// By the key's id.
     pub grants: BTreeMap<String, Right>,

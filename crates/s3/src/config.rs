@@ -16,6 +16,10 @@ pub struct Config {
     /// The region that requests must be signed for.
     pub region: String,
     /// If set, a request to the host `BUCKET.DOMAIN` names its bucket that way.
+    ///
+    /// Off by default, as it needs a wildcard name in DNS. Set it for clients that cannot put the
+    /// bucket in the path. No gain was measured, and the only journal entry is of a bug:
+    /// `journal/bugs/a-host-in-another-spelling.md`.
     pub domain: Option<String>,
     /// Whether presigned URLs may use Signature Version 2, as the AWS CLI 1 and boto3 do unless
     /// told otherwise. Nothing else may ever use it.

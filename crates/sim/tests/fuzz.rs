@@ -91,6 +91,8 @@ fn forged_run(run: Run) -> Result<Counters, Violation> {
 
 #[test]
 fn no_message_makes_a_node_panic_or_allocate_without_bound() {
+    // More seeds are off by default, to keep the test quick. Ask for them after a change to the
+    // messages. Their gain was not measured. See `journal/who-may-do-what.md`.
     let (first, last) = std::env::var("CAIRN_FUZZ_SEEDS").map_or(QUICK_SEEDS, |seeds| {
         let bounds = seeds.split_once("..");
         let parsed = bounds.and_then(|(first, last)| first.parse().ok().zip(last.parse().ok()));

@@ -14,6 +14,9 @@ pub struct Bounds {
     /// How many rounds may be under way together. There is no bound on how many are run.
     pub rounds_at_once: usize,
     /// A rule to do without.
+    ///
+    /// Off by default, as the search then fails. Only tests set it, to show that the rule is
+    /// needed, and there is no other gain to measure. See `journal/modelling-the-protocol.md`.
     pub omitted: Option<Rule>,
 }
 

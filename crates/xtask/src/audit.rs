@@ -9,6 +9,8 @@ use crate::store::target;
 
 #[derive(clap::Args)]
 pub struct Audit {
+    // Off by default, as it checks less. Turn it on when time is short. No saving of time is
+    // recorded. See `journal/independent-check.md`.
     /// Run a few scenarios for each promise, as CI does.
     #[arg(long)]
     short: bool,

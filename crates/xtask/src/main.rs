@@ -42,6 +42,9 @@ struct Soak {
     /// Decides the faults. By default a new one is drawn, and printed.
     #[arg(long)]
     seed: Option<u64>,
+    // This and `--hdd` bring the soak nearer to production. They are off by default, as one needs
+    // etcd and the other slows the load. Turn them on after a change to the registry or to the
+    // scheduling of disks. No gain was measured. See `journal/faults-on-real-processes.md`.
     /// Keep the map in a real etcd of three members.
     #[arg(long)]
     etcd: bool,

@@ -43,9 +43,14 @@ pub struct BenchArgs {
     /// Closed loop: this many clients, each sending a request when its last is answered
     #[arg(long, default_value = "64")]
     clients: NonZeroUsize,
+    // Counts the time that a stalled store keeps requests waiting, which a closed loop hides. Off
+    // by default, as a closed loop finds the peak rate by itself. Give it to measure latency. It
+    // has no gain in speed to measure. See `journal/a-load-generator-that-checks.md`.
     /// Open loop: this many requests a second at random times, timed from when they were due
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
+    // Off by default, as a steady rate is the usual measure. Give it to see how a store takes a
+    // peak. It has no gain to measure. `journal/choosing-a-disk.md` has results for bursts.
     /// The open loop ends with a burst of this many requests a second
     #[arg(long, value_name = "RATE", requires = "rate", value_parser = clap::value_parser!(u32).range(1..))]
     burst: Option<u32>,
@@ -64,12 +69,18 @@ pub struct BenchArgs {
     /// A request fails when it makes no progress for this long
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    // Off by default, as SDKs leave bodies unsigned over TLS, and the run would measure the hash.
+    // Turn it on to imitate clients that sign them. Neither gain nor cost was measured. See
+    // `journal/a-load-generator-that-checks.md`.
     /// Let signatures cover the bodies of puts, which costs both sides a SHA-256
     #[arg(long)]
     sign_payloads: bool,
     /// Decides the keys, their bytes and each thread's choices [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
+    // This and `--filled` save putting a large population again. They are off by default, so that a
+    // run needs nothing and leaves nothing. Give them for several runs on one population. The gain
+    // was not measured, and there is no journal entry.
     /// Leave the objects in the bucket
     #[arg(long)]
     keep: bool,
@@ -82,9 +93,15 @@ pub struct BenchArgs {
     /// Also write the report here, as JSON
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    // Finds wrong orders of overlapping operations, which the usual check lets pass. Off by
+    // default, as the record grows with the run. Give it when testing faults. The gain was not
+    // measured. See `journal/checking-histories.md`.
     /// Record every operation here, and check at the end that the history is linearizable
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    // Off by default, as one run has nothing to wait for. Give it to runs side by side, which
+    // otherwise drift apart. In step, a difference of about 3% between builds repeats. See
+    // `journal/many-small-cuts.md`.
     /// Begin measuring at this Unix time, in step with other machines
     #[arg(long, value_name = "SECONDS")]
     start_at: Option<u64>,

@@ -33,12 +33,16 @@ pub struct Workload {
     /// Which objects are deleted
     #[arg(long, value_enum, default_value = "even")]
     lifetimes: Lifetimes,
+    // Off by default, as it departs from the workload. Give it to test a store under one popular
+    // key. It has no gain to measure. `journal/the-whole-benchmark.md` has such a run.
     /// Send this percentage of all gets to one key
     #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
     hot_key: u32,
     /// How many parts of one upload are sent at a time, each on a connection of its own
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
     parts_at_once: u8,
+    // Off by default, as SDKs send large objects in parts. Turn it on to time a single large put.
+    // No gain was measured, and there is no journal entry.
     /// Send every object in one request, however large
     #[arg(long, conflicts_with = "parts_at_once")]
     whole: bool,

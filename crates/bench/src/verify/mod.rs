@@ -50,12 +50,18 @@ pub struct VerifyArgs {
     /// A request fails when it makes no progress for this long
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
     timeout: Duration,
+    // Off by default, as it opens a port. Give it when `verify` runs for good, to alert on a wrong
+    // answer. No gain was measured, and there is no journal entry.
     /// Serve Prometheus metrics here; alert on cairn_verify_violations_total
     #[arg(long, value_name = "IP:PORT")]
     metrics: Option<SocketAddr>,
+    // Off by default, so that a long watch goes on and counts every violation. Turn it on in a
+    // test, to keep the scene of the first. No gain was measured, and there is no journal entry.
     /// Stop at the first violation
     #[arg(long)]
     fail_fast: bool,
+    // Lets a run be judged again later. Off by default, as the file grows without end. Give it for
+    // a limited run with faults. No gain was measured. See `journal/checking-histories.md`.
     /// Record every operation here, as lines of JSON
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,

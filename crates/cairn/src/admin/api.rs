@@ -99,6 +99,8 @@ pub enum Command {
     CreateKey {
         /// Whose it is
         name: String,
+        // Off by default, so that a new key can do nothing. Give it to a client that manages its
+        // own buckets. No gain was measured. See `journal/who-may-do-what.md`.
         /// Let it create buckets, which it then owns
         #[arg(long)]
         #[serde(default)]

@@ -32,6 +32,10 @@ const INDEX_MEMORY_SHARE: u64 = 4;
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub name: String,
+    /// Keeps an object's copies in different racks or sites, so that losing one costs one copy.
+    /// Empty by default, as only the operator knows the layout. Set it if there are three or more.
+    /// `journal/placement.md` measures the balance with zones; the gain in durability was not
+    /// measured.
     #[serde(default)]
     pub zone: String,
     pub state_dir: PathBuf,
@@ -40,6 +44,10 @@ pub struct Config {
     pub disks: Vec<PathBuf>,
     pub threads: Option<NonZeroUsize>,
     pub listen: Listen,
+    /// Encrypts the S3 and admin ports. Off by default, as it needs a certificate. Turn it on
+    /// unless their network is trusted. The gain is secrecy, and was not measured. Its cost for
+    /// small objects was lost in the noise (1,959 to 2,207 operations a core-second with it, 1,794
+    /// to 2,146 without), and that for large ones was not measured: `journal/who-may-do-what.md`.
     pub tls: Option<TlsSettings>,
     pub registry: RegistrySettings,
     #[serde(default)]
@@ -65,12 +73,26 @@ pub struct Storage {
     pub cache_size: Option<ByteSize>,
     pub index_cache_size: Option<ByteSize>,
     pub transfer_memory: Option<ByteSize>,
+    /// Lets formatting make a missing disk as a sparse file, so that no drive is needed. Off by
+    /// default, as a missing path may be a drive that has not come up. Set it if the disks are
+    /// files. No gain was measured. See `journal/running-a-node.md`.
     pub file_size: Option<ByteSize>,
     pub extent_size: Option<ByteSize>,
+    /// Schedules each disk as a hard disk from the start. Off by default, as that does not suit
+    /// flash, and the store can judge by timing its reads. Set it for hard disks: a nearly empty
+    /// one is otherwise taken for flash. The gain was not measured. See
+    /// `journal/a-drives-mechanics.md`.
     pub rotational: bool,
+    /// Formats whatever is at a disk's path and is not a usable disk of this cluster, so that
+    /// healing needs no operator. Off by default, as a wrong path would cost a file system, and a
+    /// damaged disk may hold a last copy. Only for `cairn dev`. No gain was measured. See
+    /// `journal/running-a-node.md` and `journal/opening-a-disk-again.md`.
     pub format_unasked: bool,
+    /// `threads` is off by default: see [`Interface::Threads`].
     pub interface: Interface,
+    /// The hard disks' timings are off by default: see [`Profile`].
     pub profile: Profile,
+    /// Off by default, and only for tests: see [`cairn_disk::Options::faults`].
     pub faults: bool,
 }
 
@@ -86,7 +108,9 @@ pub struct Cluster {
     pub scrub_every: Option<Duration>,
     #[serde(with = "humantime_serde")]
     pub upload_lifetime: Option<Duration>,
+    /// Off by default: see [`Upkeep::scrub_bytes_per_second`].
     pub scrub_rate: Option<ByteSize>,
+    /// `false` is off by default: see [`cairn_cluster::Config::memory_snapshots`].
     pub memory_snapshots: Option<bool>,
     #[serde(with = "humantime_serde")]
     pub get_latency_limit: Option<Duration>,

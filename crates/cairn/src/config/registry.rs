@@ -19,9 +19,15 @@ const ETCD_HISTORY: Duration = Duration::from_secs(60);
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct RegistrySettings {
+    /// Uses the registry in a `cairn dev` process, so that no etcd is needed. Off by default, as
+    /// that registry is not replicated. Only `cairn dev` should set it. No gain was measured, and
+    /// there is no journal entry.
     pub embedded: Option<SocketAddr>,
     pub etcd: Vec<String>,
     pub prefix: String,
+    /// With `https` endpoints, encrypts the calls to etcd; the next two also identify this node to
+    /// it. Off by default, as they need certificates. Set them unless etcd's network is trusted,
+    /// since the map holds the access keys. No gain was measured, and there is no journal entry.
     pub authority_file: Option<PathBuf>,
     pub certificate_file: Option<PathBuf>,
     pub key_file: Option<PathBuf>,

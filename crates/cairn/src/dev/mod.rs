@@ -45,15 +45,23 @@ pub struct DevArgs {
     /// Node i serves S3 at 127.0.0.(10+i):P, and uses the next two ports too
     #[arg(long, value_name = "P", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(1..=65533))]
     port: u16,
+    // Off by default, as clients must then be given the authority. Turn it on to try them over TLS.
+    // `Config::tls` has the figures, from `journal/who-may-do-what.md`.
     /// Serve S3 and the console over TLS, signed by an authority that is made in the folder
     #[arg(long)]
     tls: bool,
+    // Off by default, and only for tests. `cairn_disk::Options::faults` has the figures, from
+    // `journal/driving-a-disk.md`.
     /// Put the disks behind the fault layer: a SIGKILL then acts like a power cut
     #[arg(long)]
     faults: bool,
+    // Off by default, and only for tests and benchmarks. `cairn_disk::Profile` has the figures,
+    // from `journal/a-drives-mechanics.md`.
     /// Make the disks as slow as hard disks, with their write cache on or (write-through) off
     #[arg(long, value_name = "PROFILE", value_parser = ["native", "hdd", "hdd-write-through"], default_value = "native")]
     disk_profile: String,
+    // Off by default, so that `dev` needs no other program. Give it to try the registry that
+    // production uses. No gain was measured. See `journal/registry.md`.
     /// Keep the map in this etcd, and not in the folder
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     etcd: Option<Vec<String>>,

@@ -32,6 +32,9 @@ pub struct NodeArgs {
     /// The node's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    // Off by default, as a drive that is slow to appear must not be taken for a new one. Give it at
+    // a node's first start, to bring all its disks into use at once. No gain was measured. See
+    // `journal/running-a-node.md`.
     /// At this start, format the configured disks that are blank, and make missing disk files
     #[arg(long)]
     format: bool,

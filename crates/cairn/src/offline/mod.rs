@@ -27,6 +27,8 @@ const BATCH_OBJECTS: usize = 1 << 20;
 pub struct CheckArgs {
     /// The disk's file or device
     disk: PathBuf,
+    // Off by default, as it needs room for every object. Give it to save what no cluster can serve.
+    // No gain was measured. See `journal/bugs/check-disk-stops-at-a-lost-leaf.md`.
     /// Also copy its intact objects into this new folder. One disk alone may have old versions
     #[arg(long, value_name = "FOLDER")]
     export: Option<PathBuf>,

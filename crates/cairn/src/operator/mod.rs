@@ -41,6 +41,8 @@ pub struct AdminArgs {
     /// Print JSON
     #[arg(long, global = true)]
     json: bool,
+    // Off by default, as the question guards against commands that cannot be undone. Give it in
+    // scripts. No gain was measured, and there is no journal entry.
     /// Do not ask before destroying anything
     #[arg(long, global = true)]
     yes: bool,

@@ -26,6 +26,8 @@ def signal_node(nth, which):
 
 
 def screenshot(page, name, after_ms=0):
+    # Off by default, as no test reads the pictures. Set it to look at a change to the console. No
+    # gain was measured, and there is no journal entry.
     if folder := os.environ.get("CAIRN_SCREENSHOTS"):
         page.wait_for_timeout(after_ms)  # for the plots to fill
         page.screenshot(path=f"{folder}/{name}.png", full_page=True)

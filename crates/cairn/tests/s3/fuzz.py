@@ -18,6 +18,8 @@ from operations import OPERATIONS, Scene, form, perform, successes
 from support import MIB, BucketTest, client, memory_growth
 from wire import SIGNED_CHUNKS, SIGNED_CHUNKS_AND_TRAILER, UNSIGNED_CHUNKS, Chunked, Request, Signed
 
+# More seeds are off by default, to keep the test quick. Ask for them after a change to the parsing
+# of requests. Their gain was not measured. See `journal/who-may-do-what.md`.
 FIRST, LAST = map(int, os.environ.get("CAIRN_FUZZ_SEEDS", "1..8").split(".."))
 REQUESTS_A_SEED = 1000
 MOST_GROWTH = 128 * MIB

@@ -36,8 +36,15 @@ use crate::{Command, Device, Io, Sink, Usage, WritePolicy};
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Options {
     /// If the file is missing or empty, makes it sparse and of this size.
+    ///
+    /// Off by default, as a missing file may be on a mount that has not come up. Set it only to
+    /// format a disk that is a file. No gain was measured. See `journal/running-a-node.md`.
     pub create_bytes: Option<u64>,
     /// Makes the death of this process act like a power cut, and obeys the disk's [`Control`].
+    ///
+    /// Turn it on only to test real processes. It is off by default because it drops writes on
+    /// purpose, and is slow: 820 requests a second with writes of 1 MiB, against 2,400 on plain
+    /// threads. It has no other gain to measure. See `journal/driving-a-disk.md`.
     pub faults: bool,
     /// How fast the disk is.
     pub profile: Profile,
@@ -46,6 +53,11 @@ pub struct Options {
 }
 
 /// How fast a disk is.
+///
+/// The hard disks' timings let tests and benchmarks do without such drives. They only slow a disk
+/// down, so they are off by default, and never for production. The model gave 82 random reads a
+/// second, where `tools/platter` gave 80; no real drive was measured. See
+/// `journal/a-drives-mechanics.md`.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Profile {
@@ -77,6 +89,11 @@ pub enum Interface {
     #[default]
     Auto,
     /// Plain blocking calls on a pool of threads. The fault layer always uses these.
+    ///
+    /// Off by default, as a read under load costs 44 µs of processor time against 7.0 with
+    /// io_uring. It may be a little quicker at flushes (4,900 requests a second against 4,400, and
+    /// the ranges touch). Choose it if io_uring is allowed but not wanted. See
+    /// `journal/driving-a-disk.md`.
     Threads,
 }
 

@@ -32,6 +32,8 @@ pub type Played = Result<(), Violation>;
 
 /// So many seeds; or, if `CAIRN_TRACE_SEED` is set, that one with its trace.
 pub fn campaign(seeds: u64) -> Campaign {
+    // Off by default, as a trace is long and covers one seed. Set it to see why that seed fails. No
+    // gain was measured, and there is no journal entry.
     match std::env::var("CAIRN_TRACE_SEED").ok().and_then(|seed| seed.parse().ok()) {
         Some(seed) => Campaign { trace: true, ..Campaign::new(seed, 1) },
         None => Campaign { max_violations: usize::MAX, ..Campaign::new(0, seeds) },

@@ -27,6 +27,8 @@ pub struct Bounds {
     /// Steps that every run begins with, where all orders of them would be too many.
     pub opening: Vec<Action>,
     /// A rule to do without.
+    ///
+    /// Off by default, and only for tests, like [`crate::Bounds::omitted`].
     pub omitted: Option<Rule>,
 }
 

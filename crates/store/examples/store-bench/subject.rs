@@ -12,6 +12,9 @@ use crate::workload::{GIB, format_as};
 /// Its extents have 4 MiB, of which a hundredth is 41 KiB.
 const SMALL_BYTES: u64 = 4 * GIB;
 
+// Both are off by default, which gives a small, quick disk with its cache on. Turn them on for
+// figures nearer to production's. Their effect on this benchmark is not recorded;
+// `journal/a-drives-mechanics.md` has that on a cluster.
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Subject {
     /// Use 16 GiB with the extents and reserves of 16 TB, in place of 4 GiB with their own.

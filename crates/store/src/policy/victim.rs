@@ -4,6 +4,10 @@
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Policy {
     /// The one with the least to move.
+    ///
+    /// It writes 1% less under even overwrites (4.45 bytes for each byte put, against 4.49). It is
+    /// not the default, as it writes far more under skewed ones (4.16 against 2.66). Choose it only
+    /// if all objects are equally likely to be overwritten. See `journal/what-a-store-costs.md`.
     Greedy,
     /// The one whose room is cheapest, given that room gained among old data stays free longer.
     #[default]

@@ -26,6 +26,9 @@ use crate::protocol::{Aim, Name, Orders, Request};
 const KIB: u32 = 1024;
 
 fn scale() -> u64 {
+    // Longer runs are off by default, to keep the tests quick. Ask for them after a change to
+    // recovery or garbage collection. Their gain was not measured. See
+    // `journal/attacking-the-store.md`.
     std::env::var("CAIRN_SIGKILL_SCALE").map_or(1, |scale| scale.parse().unwrap())
 }
 

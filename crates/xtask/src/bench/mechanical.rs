@@ -25,6 +25,9 @@ pub struct Setting {
     /// How much of the disks is live.
     #[arg(long, value_name = "PERCENT", default_value_t = 85, value_parser = clap::value_parser!(u8).range(1..100))]
     full: u8,
+    // Off by default, as full disks do worse with it: simulated scale models kept the latency
+    // limits at 35 operations a second with it, and at 70 without. Turn it on to measure drives
+    // that are run so. See `journal/a-drives-mechanics.md`.
     /// The drives' own.
     #[arg(long, default_value = "off", value_parser = ["on", "off"])]
     write_cache: String,
@@ -36,6 +39,9 @@ pub struct Setting {
     /// The disks are kept in `--aged-dir`.
     #[arg(long, default_value_t = 4)]
     disk_gib: u64,
+    // Off by default, for the room that it takes. Turn it on to measure full disks: in simulation
+    // such models kept the latency limits at 70 operations a second, and disks of 4 GiB at 50. See
+    // `journal/a-drives-mechanics.md`.
     /// Use scale models of 16 TB disks, which take 18 GiB each.
     #[arg(long, conflicts_with = "disk_gib")]
     like_16tb: bool,
@@ -45,6 +51,9 @@ pub struct Setting {
     /// How long to measure, after 20 s of warming up.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    // Off by default, as a large disk is nearly always being scrubbed. Turn it on to see what that
+    // costs, which was little: at 70 operations a second the p99 of gets and puts was 39 and 79 ms
+    // without the scrub, and 42 and 81 with it. See `journal/a-drives-mechanics.md`.
     /// Do not scrub meanwhile.
     #[arg(long)]
     no_scrub: bool,

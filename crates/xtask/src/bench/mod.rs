@@ -96,6 +96,9 @@ pub struct Bench {
     /// How many objects `many-objects` puts. Each takes about 1,100 bytes of disk and 300 of memory.
     #[arg(long, value_name = "N", default_value = "50000000")]
     objects: u64,
+    // Saves filling the clusters again. Off by default, as they stay on the disk. Give it to repeat
+    // or resume that scenario. The gain was not measured. See
+    // `journal/many-objects-and-many-disks.md`.
     /// Keep the clusters of `many-objects` here, and go on with those that are there already.
     #[arg(long, value_name = "DIR")]
     populations: Option<PathBuf>,

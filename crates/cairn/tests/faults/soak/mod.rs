@@ -56,6 +56,7 @@ fn random_faults_on_four_nodes() {
 
 fn soak(nodes: u64) {
     let setting = |name, default: &str| std::env::var(name).unwrap_or(default.into());
+    // Off by default. `cargo xtask soak` sets these for `--etcd` and `--hdd`, and says when to.
     let is_set = |name| setting(name, "false") == "true";
     let duration = humantime::parse_duration(&setting("CAIRN_SOAK_DURATION", "40s")).unwrap();
     let seed: u64 = setting("CAIRN_SOAK_SEED", "1").parse().unwrap();

@@ -33,6 +33,13 @@ const COPIES: u64 = 3;
 /// How many times in a phase the free room is noted.
 const SAMPLES: u32 = 10;
 
+// The options that are off by default each stage an experiment: a fault, ageing, compactions, no
+// scrub, a write cache, or scale models. They are off so that a plain run is a healthy cluster, and
+// are given to measure what they stage. Three have a recorded effect, on disks that are 85% full
+// (`journal/a-drives-mechanics.md`). Scale models kept the latency limits at 70 operations a
+// second, and disks of 4 GiB at 50. With the write cache on, the scale models kept them only at 35.
+// Without the scrub, the p99 of gets and puts at 70 fell from 42 and 81 ms to 39 and 79. No gain
+// was measured for the others.
 /// Runs a cluster of hard disks under an open loop, in simulated time.
 #[derive(Parser)]
 struct Args {
