@@ -1,7 +1,7 @@
 # Checking the promises again
 
 At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), other such readers checked later builds against
-that list, and against seven promises that it lacked. **At commit b1e29d6, 62 of these 93 hold and 31 are broken. The last runs found no lost data and no new wrong answer.** "Holds" means only that no breach was seen.
+that list, and against seven promises that it lacked. **At commit b24b012, 55 of these 93 hold and 38 are broken. The history check found nothing there, but staged attacks [lost data](#changes-at-b24b012).** "Holds" means only that no breach was seen.
 
 ## The runs
 
@@ -23,8 +23,11 @@ The *staged cases* each play one known bug or one promise on real processes. Nei
 | f475385 | History, seed 366188: 785 faults, 1.4 million requests | No finding. The search for an order gave up on one busy key, and found one when given 100 times the budget. |
 | f475385 | All cases but `one-never-returns` and `overload` | 74 pass, and the same three fail. `secrets` could not be staged. |
 | b1e29d6 | History, seed 124480: 267 faults, 0.6 million requests; three cases on uploads | No finding, and the cases pass. The run was too short for some episodes. |
+| b24b012 | History, seed 961319: every episode, 1,096 faults, 1.8 million requests | No finding. The judge refused all 92 doctored copies. |
+| b24b012 | All 80 staged cases | 75 pass. The same three fail, and so does `overload`. `secrets` could not be staged. |
+| b24b012 | A third hunt: 15 clusters, 828 faults, 1.6 million requests | No wrong answer. [Deletes wedge full disks](#changes-at-b24b012), and `status` understates how full a disk is. |
 
-All builds from 2c44a31 on had debug assertions. These were looked into, or checked by hand:
+All builds from 2c44a31 to b1e29d6 had debug assertions. These were looked into, or checked by hand:
 
 - **`overload`** failed in the round in which all nodes share one core, here with other work too: the node served 42% of its usual rate, and the case asks for half. Side by side, that round then failed 4 times of 5 on 2c44a31 (35 to 78%), and 2 of 5 on f475385 (24 to 76%).
   So it is not new. No answer was wrong. The other three rounds pass on f475385, among them the one in which puts starved.
@@ -35,18 +38,43 @@ All builds from 2c44a31 on had debug assertions. These were looked into, or chec
 - **Dates.** With two clocks five minutes slow, or one that fast while a node is away, a put after a delete now gets a later date. If c8219df made the delete, `If-Modified-Since` still gives 304 for the new bytes, as the known issue says.
 - **An upgrade.** Four nodes of c8219df were given 200 objects, tags, open, completed and aborted uploads, and 40 deletes, half of them with a node away. They were stopped, or killed, and started as f475385; the kill was repeated with b1e29d6.
   Every node served the same bytes, dates, tags and listing, and no deleted key. The open uploads were completed or aborted, and all was right again after a power cut.
+- **On b24b012**, `overload` served 40% in its round of 800 KiB, on a machine with nearly four times as much work as processors. That looks like [puts starve], but the node's share of a core was not measured.
+  In a second run it was, at 0.5 to 0.7, and all four rounds passed. `secrets` and `rebuild-over-other-cluster` pass when staged as above.
+- Two more clusters of the third hunt failed. One was too full to rebuild a wiped disk, and `status` said so, as documented. In the other the judge expected service from added nodes that had no steady clients.
 - On 2c44a31, three more clusters of the hunt failed through its own script.
 
-That hunt's new faults were upgrades from c8219df under load, copies of a node, new addresses, late drives, damaged files in `state_dir`, a change of the secret, compaction of etcd, clocks that jump,
+The second hunt's new faults were upgrades from c8219df under load, copies of a node, new addresses, late drives, damaged files in `state_dir`, a change of the secret, compaction of etcd, clocks that jump,
 nodes that run for moments, power cuts during recovery, and disks with no fault layer. Its new requests were clients that hang up or stall, `partNumber`, conditions on ETags in gets, copies and batches,
 attributes, and the older listings. It also repeated most of the earlier hunt's faults.
+
+The third added lost and altered packets, reset connections, single threads that stall, no file descriptors, failing system calls, a blocked log, disks that are spoilt while they serve or change machines,
+growth under load, and disks filled to the brim. Its new requests were copied parts, listings of folders and uploads, keys of 1,024 bytes, empty and repeated bodies, removals of buckets in use, and bursts of 30,000 keys.
 
 **A clean run is weak evidence.** A seed fixes the faults but not their timing, and no check here reaches the other known issues. Two hunts found bugs in builds that had passed the history check,
 and the simulator found [lost history] and [erased record] in a build that passed it.
 
 ## The verdicts
 
-They rest on the runs from 4c8f372 on, and on the known issues at c3de009, which has the code of b1e29d6. The linked entries say what has been fixed since. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
+### Changes at b24b012
+
+One promise holds again: damage no longer passes for an older value, as [erased record] is fixed. Eight that held are broken. The first four were shown or repeated for this entry; the rest are other testers' reports, from real processes.
+
+| Promise | What breaks it |
+|---|---|
+| Full disks serve gets and deletes | Deletes of absent keys use up the room that catching up needs. After a power cut no disk regains its vote, and 38 of 40 gets and deletes still failed two minutes later. Another tester did the same with tags. |
+| `status` tells the truth | It leaves out the index. Disks of small objects refused puts while it showed them 73% full. |
+| Crashes and failing disks lose nothing | Tags are changed while a member is away, and the other two copies rot. The member returns, and its intact copy is recorded as lost: 20 of 20 keys. |
+| Conditional writes are in order | A failed put that cannot be read for a few seconds later undoes an acknowledged conditional put: 68 of 150 keys. |
+| A kill costs no right answer | Behind a proxy that speaks HTTP/1.0, a long copy whose node is killed looks acknowledged. A rename then deletes the only copy. |
+| Common clients work unchanged | Some take a long copy's late error for success, with the same result. |
+| A request is honoured in full or refused | Eight unusual requests are neither, such as a batch of deletes in Latin-1. |
+| Restored disks serve again | Not if survivors were accepted some time before, or the drives have been replaced since the backup. |
+
+Conditions on reads were broken already, and are in one more way: a download that is resumed with a date in `If-Range` can mix two objects that were put in one second.
+
+### At b1e29d6
+
+The tables below rest on the runs from 4c8f372 to b1e29d6, and on the known issues at c3de009, which has the code of b1e29d6. The linked entries say what has been fixed since. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
 Where a promise is broken, a test, a failing case or rule, or the linked entry shows it; the other checks in its row passed. The restores that give old values or lose a bucket would also mislead reads, listings, conditions and tags; not every row repeats them.
 
 Each cause of a broken promise is among the README's [known issues](../README.md#known-issues). [Power cut] is what a fix cost: the documents now promise less than the list does.
