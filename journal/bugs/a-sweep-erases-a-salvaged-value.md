@@ -12,10 +12,21 @@ Kind: lost data. Status: partly fixed. Found by: the simulator's test of a relat
 
 **Cost.** One read of an object before its salvaged value is deleted.
 
+## The delete hid values that were salvaged later
+
+**How it showed.** In `cluster` seed 211027489755115, a sweep decided at 2.5 s and its delete stalled until 6.2 s. Meanwhile the object had rotted and another value had been salvaged, which the delete then erased.
+Staged, it needs no stall: the tombstone hides that value just as well if it comes first.
+
+**Cause.** The delete took a new version, like a client's. But a salvaged value keeps the version that it was put with, so the tombstone sorted above every value that the key had had until then.
+
+**Fix.** The tombstone sorts directly above the value that was reviewed, and below the one that made it needless (`Coordinator::erase_version`). When it arrives no longer matters.
+
+The other deletes of a sweep were read for the same fault. The key of a scrap, of tags, of an upload and of its parts names one write or one upload, so no later value is kept under it. The keys of a removed bucket are forgotten by version, and claims are settled by their own protocol.
+
+**Test.** `a_sweep_deletes_only_the_salvaged_value_that_it_has_reviewed`, in `crates/sim/tests/cluster/salvage.rs`, with and without the stall.
+
+**Cost.** If the key's value is a conditional write on the salvaged one, and no epoch has begun since that was born, no version lies between them. The salvaged value then stays until the next epoch. No format or message has changed.
+
 ## What is left
 
-No fix has been tried for either.
-
-- **The delete is not tied to what the sweep saw.** In `cluster` seed 211027489755115, a sweep decided at 2.5 s and its delete stalled until 6.2 s. Meanwhile the object had rotted and another value had been salvaged, which the delete then erased.
-  The test is `known_issue_a_sweep_that_stalls_deletes_a_value_that_was_salvaged_meanwhile`. It replays that seed, and should become a scene. The likely fix is to give up a delete that has to be tried again, and to review the value anew.
-- By reading: `is_needless_scrap` deletes the scraps of an older value without reading the newer copy.
+By reading: `is_needless_scrap` deletes the scraps of an older value without reading the newer copy.

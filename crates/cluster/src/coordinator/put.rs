@@ -11,6 +11,8 @@ use cairn_store::{Attributes, BLOCK_BYTES, Block, Key, Version};
 
 use super::Description;
 use super::claim::{Claim, Write};
+use super::commit::Resend;
+use super::conditional::next_step;
 use super::put_stream::PutStream;
 use crate::key::{self, Kind, Parsed, Tagged};
 use crate::message::{Content, Source, length};
@@ -55,6 +57,24 @@ impl Coordinator {
 
     pub(crate) async fn erase(self: &Arc<Self>, key: &Key) -> Result<(), Error> {
         self.write(key, Content::Tombstone, 0).await.map(drop)
+    }
+
+    /// Deletes `reviewed` and nothing from `spared` on, however late the delete arrives.
+    ///
+    /// This is for a key whose values come with versions that were chosen long ago. A tombstone with a
+    /// new version would hide those too. So this one sorts directly above the value: it is the same
+    /// write born later or, failing that, its next step. If neither fits, a later epoch may make room.
+    pub(crate) async fn erase_version(
+        self: &Arc<Self>,
+        key: &Key,
+        reviewed: Version,
+        spared: Option<Version>,
+    ) -> Result<(), Error> {
+        let born = self.node.route(key)?.epoch.0;
+        let fits = |it: &Version| reviewed < *it && spared.is_none_or(|spared| *it < spared);
+        let above = [reviewed, next_step(reviewed)].map(|it| Version { born, ..it });
+        let version = above.into_iter().find(fits).ok_or(Error::Conflict)?;
+        self.commit(key, version, &Content::Tombstone, 0, Resend::Freely).await
     }
 
     /// Those of an object that may be a step above the one that it replaces. It must not be given

@@ -180,15 +180,16 @@ impl Maintenance {
     /// Deletes the value kept at `salvage`, once its key has been deleted or has a newer good one.
     async fn review_salvage(&self, salvage: &Key, kept: Version) {
         let key = key::as_kind(salvage, Kind::Object);
-        let outdated = match self.replica.store.stat(key.clone()).await {
-            Ok(Some(stat)) if stat.version <= kept || stat.is_damaged() => false,
-            Ok(Some(stat)) => stat.object.is_none() || self.is_intact(&key, stat).await,
+        let Ok(held) = self.replica.store.stat(key.clone()).await else { return };
+        let outdated = match held {
+            Some(stat) if stat.version <= kept || stat.is_damaged() => false,
+            Some(stat) => stat.object.is_none() || self.is_intact(&key, stat).await,
             // This disk may have yet to copy the key, or may have dropped its tombstone.
-            Ok(None) => self.coordinator.stat(&key, false).await == Ok(None),
-            Err(_) => false,
+            None => self.coordinator.stat(&key, false).await == Ok(None),
         };
         if outdated {
-            self.coordinator.erase(salvage).await.ok();
+            // What the key holds now may be salvaged in its turn.
+            self.coordinator.erase_version(salvage, kept, held.map(|it| it.version)).await.ok();
         }
     }
 

@@ -61,6 +61,7 @@ const ONCE_FAILED: &[u64] = &[
     5016001689,
     5047000394,
     69184917183006,
+    211027489755115,
 ];
 
 /// The same for forks.
@@ -180,14 +181,5 @@ fn random_runs_notice_a_rule_that_is_left_out() {
             _ => Ok(Counters::default()),
         };
         expect_broken_promise(rule, &Campaign::new(0, 10_000).run(only_broken_promises));
-    }
-}
-
-/// Stands in for a scene: see journal/bugs/a-sweep-erases-a-salvaged-value.md.
-#[test]
-#[should_panic(expected = "\\x03cats/0\", which the members lack")]
-fn known_issue_a_sweep_that_stalls_deletes_a_value_that_was_salvaged_meanwhile() {
-    if let Err(violation) = simulate_without(None, Run { seed: 211027489755115, trace: false }) {
-        panic!("{violation}");
     }
 }
