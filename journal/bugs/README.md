@@ -24,10 +24,10 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | **partly fixed** |
+| [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **open** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
-| [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | **partly fixed** |
+| [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |

@@ -1,6 +1,6 @@
 # An object can be neither read nor repaired if a different block rots in each copy
 
-Kind: lost data. Status: partly fixed. Found by: the review of commit 13e223f.
+Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
 
 **How it showed.** One bit was flipped in each copy, in three different blocks of one window. Gets gave 500 or broke off, and a scrub mended nothing, though each block was intact on two disks.
 
@@ -70,9 +70,26 @@ The oracle counts those scraps, but still lets any damaged salvage be erased: on
 A full member cannot keep its blocks as scraps, so it does not copy the loss until it has room (`a_full_member_keeps_its_blocks_…`). Scraps did not bring that wait: a round asks for room for the whole object before it tries any copy.
 It is the wait of [any disk that is too full to catch up](too-full-to-catch-up.md).
 
-## What is left
+## The record of a loss overwrote blocks of the value before it
 
-Both were found by reading, and neither has been staged. They concern only the older value that is kept beside a lost object.
+**How it showed.** Staged, in two ways. Each block of the earlier value was intact on some member, and nothing could be salvaged.
 
-- `salvage` skips an older value that is already damaged, so the record of the loss overwrites its intact blocks.
-- Two damaged copies of a salvaged value that differ in `born` are not pooled directly.
+- A member knew that value to be damaged when it copied the loss of a later put, so it set nothing aside.
+- The members' salvaged copies differed in `born`, and were taken for different values.
+
+**Fix.** The member keeps its intact blocks as scraps, and salvages the whole if the members have it between them. Otherwise whichever disk comes last does. Salvaged copies of one write are pooled whatever their `born`, as objects are.
+
+**Test.** The two tests in `crates/sim/tests/cluster/salvage.rs` whose names begin with `members_pool`. The second changes `born` by hand.
+
+**Cost.** Such a member needs room for up to two more copies of the earlier value before it copies the loss, and an answer from each member that is not given up.
+
+## A disputed copy with a gap left only scraps
+
+**How it showed.** Staged. Below the floor, a disk could not tell whether its value had been deleted, and its copy had a gap. It left scraps with one member, and erased the copy.
+No member listed the write, so the key read as absent after `accept-survivors`, and the scraps were due to be swept.
+
+**Fix.** It also gives the record of the loss, as disputed. The other members then get the scraps too, and keep them for a disk that has the rest.
+
+**Test.** `a_disputed_copy_with_a_gap_leaves_a_record_of_its_loss_and_its_scraps`, in `forgotten_floors.rs`.
+
+**Cost.** The key answers `PossiblyStale` until it is deleted or put again, as it would if the copy were whole.

@@ -16,17 +16,17 @@ Every pass over that disk stopped with `cannot hand over: Missing`. No answer wa
 
 ## Fix
 
-Before it disputes a value, and when a copy has had no effect, the disk looks for such a tombstone at the members (`is_long_deleted` in `hand_over.rs`). If one has it, the value may go.
-That erases no last copy: a tombstone that is newer wins over the value wherever the two meet. Nothing new is given to the members, so no deleted value returns.
+Before it disputes a value, and when a copy has had no effect, the disk looks for such a tombstone at the members (`hidden_tombstone` in `hand_over.rs`). If one has it, the value may go.
+That erases no last copy: a tombstone that is newer wins over the value wherever the two meet. If the value has been disputed already, its holder is given the tombstone, which ends the dispute.
 
 ## Test
 
 In `crates/sim/tests/cluster/forgotten_floors.rs`: `a_hand_over_ends_though_tombstones_below_the_horizon_keep_its_value_out` and
-`so_it_does_if_the_value_was_disputed_before_those_tombstones_were_seen`. The scene puts the two tombstones back by hand, so that it need not race with garbage collection.
+`so_it_does_if_the_value_was_disputed_before_those_tombstones_were_seen`. `a_dispute_ends_when_the_hand_over_sees_a_tombstone_below_the_horizon` shows that the key is then absent.
+The scene puts the two tombstones back by hand, so that it need not race with garbage collection.
 
 ## Cost
 
 One more look-up at each member for a key that is about to be disputed. No format or message has changed.
 
-If no member with the tombstone answers that look-up, the value is disputed as before, and the key gives `PossiblyStale` until it is deleted or put again.
-The simulator's check of the marks counts that state as a breach once survivors are accepted, so the second test deletes the key first.
+If no member with the tombstone answers during the whole hand-over, and two others do, nobody at hand can tell that the key was deleted. It is then disputed like any such key, and gives `PossiblyStale` until it is deleted or put again.

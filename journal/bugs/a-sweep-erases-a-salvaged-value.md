@@ -1,6 +1,6 @@
 # A sweep erases a salvaged value on the word of a copy that has rotted
 
-Kind: lost data. Status: partly fixed. Found by: the simulator's test of a related bug.
+Kind: lost data. Status: fixed. Found by: the simulator's test of a related bug.
 
 **How it showed.** In the scene of [a related bug](an-older-value-goes-before-the-newer-is-read.md), on 4 seeds of 24. Every copy of a put had rotted, and the value before it was salvaged. One member had not yet met its rot, and its sweep deleted the salvaged value on all three.
 
@@ -27,6 +27,12 @@ The other deletes of a sweep were read for the same fault. The key of a scrap, o
 
 **Cost.** If the key's value is a conditional write on the salvaged one, and no epoch has begun since that was born, no version lies between them. The salvaged value then stays until the next epoch. No format or message has changed.
 
-## What is left
+## Scraps went in the same way
 
-By reading: `is_needless_scrap` deletes the scraps of an older value without reading the newer copy.
+**How it showed.** Staged. A lost disk had left its blocks of a value as scraps. A later put rotted unnoticed, and a sweep deleted the scraps. The disk with the other blocks then had nothing to salvage.
+
+**Cause and fix.** As above: `is_needless_scrap` believed the index, and now reads the later value first.
+
+**Test.** `a_sweep_keeps_the_scraps_of_the_value_before_a_put_that_has_rotted_unnoticed`, in `salvage.rs`.
+
+**Cost.** One read of an object on each member, before the scraps of an earlier value are deleted.

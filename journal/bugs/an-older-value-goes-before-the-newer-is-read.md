@@ -13,4 +13,5 @@ Had every copy rotted, there would have been no older value to salvage.
 
 **Cost.** Two reads of each object that was replaced while the disk was away for long.
 
-Attacked, by reading: the members that are asked include one that is up but silent, so it can now stall such a hand-over. Nothing is lost. Above the floor, `still_heard` leaves it out; that has not been done here.
+Attacked: a member that was up but silent was asked too, and stalled such a hand-over for as long as it was silent. It is now left out, as above the floor
+(`a_disk_that_was_away_for_long_hands_over_beside_a_member_that_is_up_and_does_not_answer`, in `hung_peers.rs`).

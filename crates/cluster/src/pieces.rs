@@ -130,9 +130,10 @@ pub(crate) fn rest_of_block(piece: &Piece, offset: u64) -> Option<Bytes> {
 /// Whether pieces of the two may be put together. A dispute changes no byte, nor does whoever finishes
 /// an object's conditional write again. Two such writes on one value differ in their attributes.
 pub(crate) fn is_same_value(key: &Key, one: Stat, other: Stat) -> bool {
+    let is_of_object = key::owner_of_scraps(key).is_some_and(|it| key::is_object(&it));
     is_scrap_of(one, other)
         && one.size_bytes() == other.size_bytes()
-        && (key::is_object(key) || one.version.born_in() == other.version.born_in())
+        && (is_of_object || one.version.born_in() == other.version.born_in())
 }
 
 pub(crate) fn is_scrap_of(scrap: Stat, value: Stat) -> bool {

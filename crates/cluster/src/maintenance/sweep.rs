@@ -56,7 +56,7 @@ impl Maintenance {
     async fn sweep(&self) -> Result<(), Refusal> {
         self.replica.catalog.revive().await?;
         let mut next = Some(key::bucket_start(BucketId(1)));
-        let mut spared = BTreeSet::new();
+        let (mut spared, mut last_read) = (BTreeSet::new(), None);
         while let Some(start) = next {
             let page = self.replica.store.scan(start, None, PAGE_ENTRIES).await?;
             next = page.next;
@@ -80,7 +80,7 @@ impl Maintenance {
                     }
                 } else if matches!(parsed.kind, Kind::Scrap | Kind::PartScrap) {
                     if stat.object.is_some()
-                        && self.is_needless_scrap(&key, stat).await == Some(true)
+                        && self.is_needless_scrap(&key, stat, &mut last_read).await == Some(true)
                     {
                         self.coordinator.erase(&key).await.ok();
                     }
@@ -202,7 +202,14 @@ impl Maintenance {
 
     /// Whether its object is whole again, or has been replaced. A write that the members lack may yet
     /// be handed over, until the floor has passed it.
-    async fn is_needless_scrap(&self, scrap: &Key, kept: Stat) -> Option<bool> {
+    ///
+    /// `last_read` is the object that was last found intact. It is not read again for each of its scraps.
+    async fn is_needless_scrap(
+        &self,
+        scrap: &Key,
+        kept: Stat,
+        last_read: &mut Option<(Key, Version)>,
+    ) -> Option<bool> {
         let (key, end) = key::scrap_of(scrap)?;
         let floor = self.node.route(&key).ok()?.floor;
         let Some(own) = self.replica.store.open(key.clone()).await.ok()? else {
@@ -210,12 +217,18 @@ impl Maintenance {
             return Some(is_void && self.coordinator.stat(&key, false).await == Ok(None));
         };
         let held = *own.stat();
-        let is_needless = match pieces::is_scrap_of(kept, held) {
-            // An index knows nothing of rot that nobody has met.
-            true => can_read(&own, end.checked_sub(kept.size_bytes())?..end).await.is_some(),
-            false => held.version > kept.version || kept.version.born_in() < floor.0,
-        };
-        if !is_needless || held.is_damaged() {
+        // An index knows nothing of rot that nobody has met.
+        if held.is_damaged() {
+            return Some(false);
+        } else if pieces::is_scrap_of(kept, held) {
+            can_read(&own, end.checked_sub(kept.size_bytes())?..end).await?;
+        } else if held.version > kept.version {
+            let newer = Some((key.clone(), held.version));
+            if held.object.is_some() && *last_read != newer {
+                can_read(&own, 0..held.size_bytes()).await?;
+                *last_read = newer;
+            }
+        } else if kept.version.born_in() >= floor.0 {
             return Some(false);
         }
         // What this disk has may be a write that failed, or it may be behind.

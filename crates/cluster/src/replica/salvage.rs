@@ -8,13 +8,13 @@
 use std::sync::Arc;
 
 use cairn_disk::Priority;
-use cairn_store::{Header, Key, ObjectStat, Span, Stat, Version};
+use cairn_store::{Header, Key, ObjectStat, Reader, Span, Stat, Version};
 
 use super::Replica;
 use crate::key::{self, Kind};
 use crate::message::Refusal;
-use crate::pieces;
 use crate::route::Route;
+use crate::{Body, pieces};
 
 impl Replica {
     /// Keeps as [scraps](pieces) what this disk can read of `lost`, if it has that with an earlier `born`.
@@ -28,27 +28,36 @@ impl Replica {
             own.version < lost.version && !own.is_lost() && pieces::is_same_value(key, own, lost)
         };
         let reader = self.store.open(key.clone()).await?;
-        let Some(reader) = reader.filter(|it| key::is_object(key) && is_replaced(*it.stat()))
-        else {
-            return Ok(());
-        };
+        match (key::owner_of_scraps(key), reader.filter(|it| is_replaced(*it.stat()))) {
+            (Some(owner), Some(reader)) => self.scrap(route, (&owner, lost), &reader).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Keeps each piece that `reader` can read as a scrap of `value`.
+    async fn scrap(
+        self: &Arc<Self>,
+        route: &Route,
+        (key, value): (&Key, Stat),
+        reader: &Reader,
+    ) -> Result<(), Refusal> {
         let mut offset = None;
         loop {
-            let piece = pieces::read_from(&reader, offset).await?;
+            let piece = pieces::read_from(reader, offset).await?;
             if let Some(bytes) = piece.clone() {
-                let (header, body) = pieces::scrap((key, lost), offset, bytes, route.epoch);
+                let (header, body) = pieces::scrap((key, value), offset, bytes, route.epoch);
                 let put = |_: &Route| self.store.put_at(Priority::Background, header, body);
                 self.handler(route)?.admit(key, put).await?.await?;
             }
-            offset = pieces::next(&reader, offset, piece.as_ref())?;
+            offset = pieces::next(reader, offset, piece.as_ref())?;
             if offset.is_none() {
                 return Ok(());
             }
         }
     }
 
-    /// Sets aside what this disk has of `key`, if that is a good value or a tombstone, and older
-    /// than `lost`.
+    /// Sets aside what this disk has of `key`, if that is older than `lost`. A value with gaps is
+    /// completed from the other members, or else left as scraps for whichever disk comes last.
     pub(super) async fn salvage(
         self: &Arc<Self>,
         route: &Route,
@@ -57,12 +66,27 @@ impl Replica {
     ) -> Result<(), Refusal> {
         let Some(reader) = self.store.open(key.clone()).await? else { return Ok(()) };
         let stat @ Stat { version, object } = *reader.stat();
-        if !key::is_object(key) || stat.is_damaged() || version >= lost {
+        // A damaged copy of the lost write itself is no earlier value.
+        let is_useless = stat.is_lost()
+            || self.damage.withholds(key, &stat)
+            || (stat.is_damaged() && version.is_same_write(lost));
+        if !key::is_object(key) || is_useless || version >= lost {
             return Ok(());
         }
         let (store, salvage) = (&self.store, key::as_kind(key, Kind::Salvage));
         let handler = self.handler(route)?;
         let kept = match object {
+            Some(_) if stat.is_damaged() => {
+                self.scrap(route, (key, stat), &reader).await?;
+                let body = Body::whole(&self.node, key, stat, Priority::Background);
+                match Box::pin(self.stage(store, salvage.clone(), stat, None, body)).await {
+                    Err(Refusal::Damaged | Refusal::Missing) => return Ok(()),
+                    staged => {
+                        let submit = staged?;
+                        handler.admit(&salvage, |_| submit(store)).await?
+                    }
+                }
+            }
             Some(ObjectStat { attributes, .. }) => {
                 let span = Span { range: 0..0, metadata: true, priority: Priority::Background };
                 let metadata = reader.read(span).await?.metadata.unwrap_or_default();

@@ -13,7 +13,7 @@ use cairn_sim::cluster::{
 use cairn_store::{Handle, Version};
 
 use crate::full_disks::fill;
-use crate::handing_over::places_of;
+use crate::handing_over::{places_of, scraps_at};
 use crate::old_copies::delete_without_trace;
 use crate::returning_disks::rot_metadata_at;
 use crate::stage::*;
@@ -1103,6 +1103,8 @@ enum Survivor {
     OldMember,
     /// Its metadata on that C, and its body on that D.
     Both,
+    /// Only its body, on that D.
+    DamagedJoiner,
 }
 
 /// A has forgotten the partition under an earlier release: all of it, or all but one key.
@@ -1132,14 +1134,16 @@ async fn outlive_a_member_with_no_note(
         leave_one_key(stage, A).await;
     }
     erase_floor_notes(stage, &[A]).await;
-    if survivor == Survivor::Both {
+    if matches!(survivor, Survivor::Both | Survivor::DamagedJoiner) {
         sleep(ms(1500)).await;
         rot_metadata_at(stage, &[D], &stage.store_key(KEPT));
     }
     go_back(stage, State::default(), &folders);
     let images = match survivor {
         Survivor::Both => vec![(B, Image::default()), (C, old)],
-        Survivor::Joiner => vec![(B, Image::default()), (C, Image::default())],
+        Survivor::Joiner | Survivor::DamagedJoiner => {
+            vec![(B, Image::default()), (C, Image::default())]
+        }
         Survivor::OldMember => vec![(B, Image::default()), (C, old), (D, Image::default())],
     };
     images.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
@@ -1174,6 +1178,27 @@ fn the_last_copy_is_not_erased_on_the_word_of_a_member_that_was_stopped_halfway(
             until_served(&stage, KEPT, put(&stage, KEPT).await?).await
         });
     }
+}
+
+/// Another disk may yet bring the rest. Scraps alone would be swept, and the key would read as absent.
+#[test]
+fn a_disputed_copy_with_a_gap_leaves_a_record_of_its_loss_and_its_scraps() {
+    holds(async |stage| {
+        outlive_a_member_with_no_note(&stage, Survivor::DamagedJoiner, true).await?;
+        until_nothing(async || {
+            stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+            stage.map().troubles().first().map(ToString::to_string)
+        })
+        .await?;
+        stage.raise_the_floor().await?;
+        sleep(stage.layout.config.sweep_every * 2).await;
+        assert_eq!(stage.client(READER).get(KEPT).await, Err(Error::PossiblyStale));
+        for disk in stage.holders(KEY) {
+            assert!(scraps_at(&stage, stage.map().seated(disk).node).await > 0);
+        }
+        put(&stage, KEY).await?;
+        until_served(&stage, KEPT, put(&stage, KEPT).await?).await
+    });
 }
 
 /// A has kept one half of the partition, and has dropped tombstones of it. So all that an earlier
@@ -1279,5 +1304,23 @@ fn so_it_does_if_the_value_was_disputed_before_those_tombstones_were_seen() {
         stage.client(WRITER).delete(KEY).await.expect("all are well");
         accept(&stage).await?;
         until_served(&stage, KEPT, kept).await
+    });
+}
+
+#[test]
+fn a_dispute_ends_when_the_hand_over_sees_a_tombstone_below_the_horizon() {
+    holds(async |stage| {
+        prepare(&stage, 0).await?;
+        let [lost, second, third] = lose_a_disk_with_a_deleted_value(&stage).await?;
+        let unseen = stage.hold(lost, [second, third], "LookUp");
+        stage.machine(lost).start();
+        until("D is given the value", || trace::counted("disputed") > 0).await?;
+        drop(unseen);
+        until("it is handed over", || trace::counted("lost-disk-redundant") > 0).await?;
+        accept(&stage).await?;
+        stage.probe().await;
+        stage.raise_the_floor().await?;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+        Ok(())
     });
 }

@@ -201,7 +201,7 @@ async fn rot_bytes(stage: &Stage, nodes: &[NodeId], offsets: &[usize]) {
     rot_bytes_of(stage, &stage.store_key(KEY), nodes, offsets).await;
 }
 
-async fn rot_bytes_of(stage: &Stage, key: &Key, nodes: &[NodeId], offsets: &[usize]) {
+pub async fn rot_bytes_of(stage: &Stage, key: &Key, nodes: &[NodeId], offsets: &[usize]) {
     // Until a later commit vouches for it, rot would look like a torn write.
     sleep(ms(1500)).await;
     for drive in nodes.iter().map(|&node| stage.machine(node).drives().remove(0)) {
@@ -266,7 +266,7 @@ fn a_lost_disk_mends_the_last_member_or_gives_up_a_block_that_both_lack() {
 }
 
 /// A second newcomer.
-const E: NodeId = NodeId(7);
+pub const E: NodeId = NodeId(7);
 
 /// A and B have left, and each has one of two blocks that no member has. Gives what keeps them away.
 pub async fn leave_with_a_block_each(stage: &Stage) -> Result<[Cut; 2], Violation> {
@@ -374,7 +374,7 @@ fn the_wait_for_a_block_ends_if_its_disk_is_declared_lost_or_the_object_is_delet
 }
 
 /// How many scraps the disk of `node` has.
-async fn scraps_at(stage: &Stage, node: NodeId) -> usize {
+pub async fn scraps_at(stage: &Stage, node: NodeId) -> usize {
     let page = stage.machine(node).replicas()[0].store.scan(Key::new(), None, 256).await;
     let entries = page.expect("it is well").entries;
     entries.iter().filter(|(key, it)| key::scrap_of(key).is_some() && it.object.is_some()).count()
@@ -385,7 +385,7 @@ async fn until_no_scrap_is_at(stage: &Stage, node: NodeId) -> Played {
 }
 
 /// Both are declared lost. A hands over, and is gone for good. Gives what keeps B away.
-async fn leave_the_scraps_of_a(
+pub async fn leave_the_scraps_of_a(
     stage: &Stage,
     [a_is_away, b_is_away]: [Cut; 2],
 ) -> Result<Cut, Violation> {
@@ -548,7 +548,7 @@ fn a_member_whose_fault_passes_is_mended_by_what_a_disk_has_left_with_it() {
     });
 }
 
-fn version_at(stage: &Stage, node: NodeId) -> Version {
+pub fn version_at(stage: &Stage, node: NodeId) -> Version {
     let autopsy = stage.machine(node).drives()[0].contents().autopsy();
     autopsy.stat(&stage.store_key(KEY)).expect("it has the key").version
 }

@@ -7,7 +7,7 @@ use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, Message};
 use cairn_sim::cluster::{Crash, Layout, Workload, ms, until, until_nothing};
 
-use crate::handing_over::rot_byte;
+use crate::handing_over::{leave_with_a_put, rot_byte};
 use crate::stage::*;
 
 const KEYS: usize = 160;
@@ -53,6 +53,21 @@ fn a_hand_over_stops_asking_a_member_that_has_gone_down_since_it_began() {
 #[test]
 fn a_hand_over_stops_asking_a_member_that_is_up_and_does_not_answer() {
     holds(async |stage| hand_over_beside_a_hung_member(&stage, |_| ()).await);
+}
+
+/// The value that A has was replaced below the floor.
+#[test]
+fn a_disk_that_was_away_for_long_hands_over_beside_a_member_that_is_up_and_does_not_answer() {
+    for member in [B, C, D] {
+        holds(async move |stage| {
+            let away = leave_with_a_put(&stage, 1000).await?;
+            stage.put().await?;
+            stage.raise_the_floor().await?;
+            let _unanswered = stage.hold(A, [member], "");
+            drop(away);
+            until("A has handed over", || stage.disk(A).leftover.is_empty()).await
+        });
+    }
 }
 
 #[test]

@@ -2,11 +2,12 @@
 
 use cairn_cluster::Error;
 use cairn_cluster::key::{self, Kind};
+use cairn_disk::Priority;
 use cairn_map::NodeId;
-use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Layout, ms, until};
-use cairn_store::{Key, Stat};
+use cairn_sim::cluster::machinery::{Message, trace};
+use cairn_sim::cluster::{Crash, Layout, ms, until, until_nothing};
+use cairn_store::{Header, Key, Span, Stat};
 
 use crate::handing_over::*;
 use crate::regressions::lose_a_put_that_may_have_been_acknowledged;
@@ -60,4 +61,114 @@ fn a_sweep_deletes_only_the_salvaged_value_that_it_has_reviewed() {
             until("the second is swept", is_swept).await
         });
     }
+}
+
+/// No get or scrub has met the rot, so the members list the later put as good.
+#[test]
+fn a_sweep_keeps_the_scraps_of_the_value_before_a_put_that_has_rotted_unnoticed() {
+    let rare_sweeps = |layout: &mut Layout| {
+        (layout.config.cache_bytes, layout.config.sweep_every) = (0, ms(40_000));
+    };
+    holds_with(rare_sweeps, async |stage| {
+        let away = leave_with_a_block_each(&stage).await?;
+        let b_is_away = leave_the_scraps_of_a(&stage, away).await?;
+        stage.client(WRITER).put(KEY, 200).await.expect("all are there");
+        rot_byte(&stage, &[C, D, E], 100).await;
+        assert!(scraps_at(&stage, C).await > 0, "a sweep came before the rot");
+        sleep(stage.layout.config.sweep_every).await;
+        drop(b_is_away);
+        until("B has handed over", || trace::counted("lost-disk-redundant") > 1).await?;
+        assert_eq!(salvaged_size(&stage).await, Ok(Some(1000)));
+        Ok(())
+    });
+}
+
+/// B and C each know of a gap in the value that they have. A alone has a later put, which has rotted.
+#[test]
+fn members_pool_the_blocks_of_the_value_before_a_loss_that_they_copy() {
+    holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+        stage.until_whole().await?;
+        let version = format!("{:?}", version_at(&stage, B));
+        let no_repairs = stage.network.hold(move |it: &Message| {
+            [(B, C), (C, B)].contains(&(it.from, it.to)) && (it.text)().contains(&version)
+        });
+        let [round_of_b, round_of_c] = [B, C].map(|it| stage.hold_rounds(it));
+        {
+            let _missed = stage.cut(WRITER, [C]);
+            stage.client(WRITER).put("another", 100).await.expect("two members are there");
+        }
+        let commits = stage.hold(WRITER, [B, C], "Commit");
+        let put = stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 200).await;
+        assert!(put.is_err());
+        stage.machine(WRITER).crash(Crash::Power);
+        drop(commits);
+        stage.restart(B);
+        futures::join!(
+            rot_byte(&stage, &[A], 100),
+            rot_byte(&stage, &[B], 100),
+            rot_byte(&stage, &[C], 900)
+        );
+        for node in [B, C] {
+            meet_the_rot(&stage, node).await;
+        }
+        drop(round_of_b);
+        until_nothing(async || {
+            let has_begun = trace::counted("loss-copied") + scraps_at(&stage, B).await as u64 > 0;
+            (!has_begun).then(|| "B does not copy the loss".into())
+        })
+        .await?;
+        no_repairs.release();
+        drop(round_of_c);
+        until_it_is_salvaged(&stage).await
+    });
+}
+
+async fn until_it_is_salvaged(stage: &Stage) -> Played {
+    until_nothing(async || {
+        let found = salvaged_size(stage).await;
+        (found != Ok(Some(1000))).then(|| format!("all that is left is {found:?}"))
+    })
+    .await
+}
+
+/// Has the store of `node` mark its copy as damaged. No repair is started.
+async fn meet_the_rot(stage: &Stage, node: NodeId) {
+    let store = stage.machine(node).replicas()[0].store.clone();
+    let reader = store.open(stage.store_key(KEY)).await.expect("it is well").expect("it was put");
+    for offset in [100, 900] {
+        let span = Span { range: offset..offset + 1, metadata: false, priority: Priority::Bulk };
+        reader.read(span).await.ok();
+    }
+    let stat = store.stat(stage.store_key(KEY)).await.expect("it is well");
+    assert!(stat.is_some_and(|it| it.is_damaged()));
+}
+
+/// B and C are made to have it as if it were a conditional write that they had finished again.
+#[test]
+fn members_pool_the_blocks_of_a_salvaged_value_whatever_its_born() {
+    holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+        stage.until_whole().await?;
+        lose_a_put_that_may_have_been_acknowledged(&stage).await?;
+        until("all have it", || [A, B, C].iter().all(|&it| salvage_at(&stage, it).is_some()))
+            .await?;
+        let (away, key) = (stage.isolate(A), salvage_key(&stage));
+        for node in [B, C] {
+            let store = stage.machine(node).replicas()[0].store.clone();
+            let reader = store.open(key.clone()).await.expect("it is well").expect("it has it");
+            let Stat { version: old, object } = *reader.stat();
+            let span = Span { range: 0..0, metadata: true, priority: Priority::Bulk };
+            let metadata =
+                reader.read(span).await.expect("it is good").metadata.unwrap_or_default();
+            let (version, attributes) =
+                (old.reborn_in(old.born + 1), object.expect("it is a value").attributes);
+            let header = Header { key: key.clone(), version, attributes, metadata };
+            store.link(header, vec![(key.clone(), old)]).await.expect("it has room");
+        }
+        rot_bytes_of(&stage, &key, &[A], &[100]).await;
+        rot_bytes_of(&stage, &key, &[B, C], &[900]).await;
+        drop(away);
+        until_it_is_salvaged(&stage).await
+    });
 }
