@@ -21,6 +21,7 @@ mod cache;
 mod config;
 mod coordinator;
 mod counters;
+mod deleted_dates;
 mod entry;
 mod env;
 mod floors;

@@ -91,7 +91,11 @@ impl Coordinator {
         let map = self.change(Change::CloseBucket { bucket: bucket.id }).await?;
         let closing = map.bucket(bucket.id).ok_or(Error::NoSuchBucket)?.closing;
         let closing = closing.ok_or(Error::Unavailable)?;
-        if let Err(error) = self.require_empty(&bucket).await {
+        let wind_up = async {
+            self.require_empty(&bucket).await?;
+            self.bequeath_dates(&bucket).await
+        };
+        if let Err(error) = wind_up.await {
             self.reopen_bucket(bucket.id, closing).await.ok();
             return Err(error);
         }
@@ -146,7 +150,7 @@ impl Coordinator {
         }
     }
 
-    async fn latest_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
+    pub(super) async fn latest_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
         self.node.refresh().await.map_err(|_| Error::Unavailable)?;
         Ok(self.node.map())
     }

@@ -15,6 +15,8 @@ use crate::{Instant, Node};
 
 /// Clients see dates in whole seconds.
 const SECOND_MS: u64 = 1000;
+/// The milliseconds of a date that a write has pushed ahead within the limit, and of no other.
+const PUSHED_MS: u64 = 999;
 /// The end of the year 9999. HTTP has no later date.
 const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
@@ -23,15 +25,15 @@ const LAST_DATE_MS: u64 = 253_402_300_799_000;
 pub(super) struct Dating {
     /// The wall clocks of other nodes, and when each was heard.
     clocks_ms: [Option<(u64, Instant)>; MAX_SEATS],
-    /// Each voter's bound on the dates of deleted objects.
-    deleted_ms: [u64; MAX_SEATS],
+    /// Each voter's bound on the dates of the deleted objects that it no longer tells apart.
+    bounds_ms: [u64; MAX_SEATS],
     replaced_ms: u64,
 }
 
 impl Dating {
     pub fn note_vote(&mut self, calls: &Calls, seat: Seat, wall_ms: u64, dates: Dates) {
-        self.note_replaced(dates.held_ms);
-        self.deleted_ms[seat] = self.deleted_ms[seat].max(dates.deleted_ms);
+        self.note_replaced(dates.own_ms);
+        self.bounds_ms[seat] = self.bounds_ms[seat].max(dates.bound_ms);
         if calls.route.disks[seat].node != calls.node.id {
             self.clocks_ms[seat] = Some((wall_ms, calls.node.now()));
         }
@@ -61,24 +63,29 @@ impl Dating {
             now_ms = time.latest_ms;
         }
         // A bound may be the date of another key, so a wild one must have no effect.
-        let deleted_ms = self.deleted_ms.into_iter().filter(|&it| !is_wild(it, now_ms)).max();
-        let deleted_ms = deleted_ms.unwrap_or(0).min(now_ms.saturating_add(MAX_LEAD_MS));
-        date_after(self.replaced_ms.max(deleted_ms), now_ms)
+        let bound_ms = self.bounds_ms.into_iter().filter(|&it| !is_wild(it, now_ms)).max();
+        let most_ms = now_ms.saturating_add(MAX_LEAD_MS - SECOND_MS);
+        date_after(self.replaced_ms.max(bound_ms.unwrap_or(0).min(most_ms)), now_ms)
     }
 }
 
 /// An object that a wrong clock has dated in the future must be replaced by one of a later second.
+///
+/// A key that is written many times a second would thus run ahead without end. So a date that writes
+/// have pushed up to the limit stays until the limit has moved on: as with right clocks, two writes
+/// within a second share it. Any other date is passed, however far ahead it is.
 fn date_after(replaced_ms: u64, now_ms: u64) -> u64 {
+    let is_pushed = |date_ms| date_ms % SECOND_MS == PUSHED_MS;
     if replaced_ms <= now_ms.saturating_add(SECOND_MS) {
-        return now_ms.max(replaced_ms);
+        return replaced_ms.max(now_ms - u64::from(is_pushed(now_ms)));
     }
-    // A key that is written many times a second would otherwise run ahead without end.
-    let limit_ms = now_ms.saturating_add(MAX_LEAD_MS);
-    let next_ms = replaced_ms.saturating_add(SECOND_MS).min(LAST_DATE_MS);
-    // Only a wrong clock takes a key past the limit, and its date must still not go back.
-    match replaced_ms > limit_ms.saturating_add(SECOND_MS) {
-        true => next_ms,
-        false => next_ms.min(limit_ms).max(replaced_ms),
+    let replaced_s = replaced_ms.min(LAST_DATE_MS - SECOND_MS) / SECOND_MS;
+    let next_ms = (replaced_s + 1) * SECOND_MS;
+    match replaced_s.checked_sub(now_ms.saturating_add(MAX_LEAD_MS) / SECOND_MS) {
+        None => next_ms + PUSHED_MS,
+        // The clocks of the last write may have been in the next second already.
+        Some(0 | 1) if is_pushed(replaced_ms) => replaced_ms,
+        Some(_) => next_ms,
     }
 }
 
@@ -90,12 +97,28 @@ mod tests {
     fn a_date_in_the_future_is_passed_and_a_busy_key_does_not_run_away_with_it() {
         assert_eq!(date_after(5_000, 9_000), 9_000);
         assert_eq!(date_after(9_010, 9_000), 9_010);
-        assert_eq!(date_after(17_000, 9_000), 18_000);
+        assert_eq!(date_after(17_000, 9_000) / SECOND_MS, 18);
         let last = (9_000..20_000).fold(17_000, date_after);
         assert_eq!(last, 19_999 + MAX_LEAD_MS);
         assert_eq!(date_after(last, 21_999), last + SECOND_MS);
         assert_eq!(date_after(last, 19_500), last);
-        assert_eq!(date_after(last, 9_000), last + SECOND_MS);
+        assert_eq!(date_after(last, 9_000) / SECOND_MS, last / SECOND_MS + 1);
         assert_eq!(date_after(LAST_DATE_MS, 9_000), LAST_DATE_MS);
+    }
+
+    #[test]
+    fn a_busy_key_stays_at_the_limit_though_its_writers_clocks_differ() {
+        let last = (9_000..60_000).map(|it| it - it % 3 * 450).fold(17_000, date_after);
+        assert_eq!(last, 59_999 + MAX_LEAD_MS);
+    }
+
+    #[test]
+    fn near_the_limit_only_writes_of_one_second_share_a_date() {
+        for clock_ms in 9_000 + MAX_LEAD_MS..14_000 + MAX_LEAD_MS {
+            let first_ms = date_after(0, clock_ms);
+            let second_ms = date_after(first_ms, 11_999);
+            let seconds = [first_ms, second_ms, date_after(second_ms, 12_000)];
+            assert!(seconds.map(|it| it / SECOND_MS).is_sorted_by(|a, b| a < b), "{seconds:?}");
+        }
     }
 }

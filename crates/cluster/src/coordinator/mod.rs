@@ -5,6 +5,7 @@
 
 mod attempts;
 mod behind;
+mod bequest;
 mod bucket;
 mod calls;
 mod claim;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::registry::{Entry, Position};
-use cairn_map::{Change, DiskId, Epoch, Landmark, NodeId};
+use cairn_map::{BucketId, Change, DiskId, Epoch, Landmark, NodeId};
 use cairn_store::{Attributes, Block, Key, Stat, Version};
 use serde::de::DeserializeOwned;
 use serde::de::value::StrDeserializer;
@@ -21,6 +21,7 @@ pub(crate) use self::digest::{Digest, Root, SLICES, Selection, Slices};
 pub use self::report::{DiskReport, NodeReport, ProcessId, Trust};
 pub use self::upkeep::OperationError;
 pub(crate) use self::upkeep::{Answer, Knowledge, Listing, Question, Roster, Stretch};
+use crate::deleted_dates::DeletedDates;
 use crate::{ByteRange, Frame, Lane};
 
 /// The first byte of every header.
@@ -151,6 +152,10 @@ pub(crate) enum Op {
     Dispute { key: Key, version: Version },
     /// Whether it is at work on a background `Open` of the key. Gives [`Reply::Done`] if it is.
     IsOpening { key: Key },
+    /// The dates of a closed bucket, whose name has this hash. Gives [`Reply::DeletedDates`].
+    DeletedDates { bucket: BucketId, name: u64 },
+    /// Notes these too. Gives [`Reply::Done`] once they are durable.
+    InheritDates(DeletedDates),
 }
 
 /// What a voter is asked to reserve.
@@ -276,15 +281,16 @@ pub(crate) enum Reply {
     Upkeep(Box<Answer>),
     /// In milliseconds since 1970.
     Clock(u64),
+    DeletedDates(DeletedDates),
 }
 
 /// What a voter knows of the dates that a key has had, or 0.
 #[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Dates {
-    /// Of the object that it has.
-    pub held_ms: u64,
-    /// If it has none, a bound on those that it has deleted. It may be another key's date.
-    pub deleted_ms: u64,
+    /// Of the key's last object, whether or not that has been deleted.
+    pub own_ms: u64,
+    /// If it has no object, a bound on the deleted ones that it no longer tells apart.
+    pub bound_ms: u64,
 }
 
 /// The start of what a replica has opened.

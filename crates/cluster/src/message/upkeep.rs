@@ -8,6 +8,7 @@ use cairn_store::{Key, Stat, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Digest, NodeReport, ProcessId, Root, Selection};
+use crate::deleted_dates::DeletedDates;
 use crate::floors::Floors;
 
 /// The answer has up to 2 KiB for each.
@@ -68,8 +69,8 @@ pub(crate) enum Question {
     Piece { disk: DiskId, key: Key, value: Stat, offset: Option<u64> },
     /// Reach this epoch, finish what was accepted before, and [look up](Self::LookUp) these keys.
     LookUpAfter { disk: DiskId, epoch: Epoch, keys: Vec<Key> },
-    /// The latest date of any object that the disk has deleted. Gives [`Answer::Second`].
-    DeletedDate(DiskId),
+    /// The dates of deleted objects that the disk has noted. Gives [`Answer::DeletedDates`].
+    DeletedDates(DiskId),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,8 +105,7 @@ pub(crate) enum Answer {
     },
     /// With its checksum. `None` if the disk has no such piece intact.
     Piece(Option<(Bytes, u64)>),
-    /// Since 1970.
-    Second(u64),
+    DeletedDates(DeletedDates),
 }
 
 impl Question {

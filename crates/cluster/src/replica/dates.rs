@@ -1,42 +1,52 @@
-//! What a voter knows of the dates that a key has had, so that its next object gets a later one.
+//! A disk's durable [table](DateTable) of the dates of deleted objects.
 //!
-//! The store remembers the dates of deleted objects while it is open. For after that, and for disks
-//! that take its place, the disk has one note with the latest of them all. It does not hold for all
-//! keys as it rises, or each short-lived object would push the next further into the future.
+//! Each slot is saved as a tombstone under a local key, as those can be written to a full disk.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::collections::BTreeSet;
 
-use cairn_store::{Key, Sight, Version};
-use tokio::sync::OnceCell;
+use cairn_map::BucketId;
+use cairn_store::{Key, Sight, Stat, Version};
+use futures::future::try_join_all;
+use parking_lot::RwLock;
+use tokio::sync::{Mutex, OnceCell};
 
 use super::Replica;
-use crate::key;
-use crate::message::Refusal;
-use crate::node::clock::is_wild;
+use crate::deleted_dates::{DateTable, DeletedDates, MAX_SLOTS, Name};
+use crate::key::{self, Kind, Parsed};
+use crate::message::{Dates, Refusal};
 
-/// The disk's note, in whole seconds as clients see dates.
+const PREFIX: &[u8] = b"deleted/";
+/// A small disk has fewer slots: one for so much of its room.
+const ROOM_FOR_A_SLOT_BYTES: u64 = 16 * 1024;
+const MIN_SLOTS: usize = 16;
+const PAGE_ENTRIES: usize = 1024;
+
+/// Read from the disk when it is first needed.
+pub(super) type DateNotes = OnceCell<Notes>;
+
+pub(super) struct Notes {
+    table: RwLock<DateTable>,
+    saving: Mutex<Saving>,
+}
+
 #[derive(Default)]
-pub(super) struct DateNote {
-    read: OnceCell<()>,
-    durable_s: AtomicU64,
-    /// What the note said when the disk opened, or the note of a disk that it has taken over from.
-    of_any_key_s: AtomicU64,
-}
-
-/// Of a tombstone, as those can be written to a full disk. Its counter is the date.
-fn note_key() -> Key {
-    key::local(b"deleted")
-}
-
-fn note_version(date_s: u64) -> Version {
-    Version { counter: date_s, ..Version::default() }
+struct Saving {
+    /// The number of the latest save.
+    sequence: u64,
+    /// The slots that are not in the log yet. A save may fail, or be given up.
+    unsaved: BTreeSet<usize>,
 }
 
 impl Replica {
-    /// No earlier than the second of any object that was deleted from `key`.
-    pub(super) async fn deleted_date_ms(&self, key: &Key) -> Result<u64, Refusal> {
-        let of_any_key_ms = self.date_note().await?.of_any_key_s.load(SeqCst) * 1000;
-        Ok(self.store.removed_date_ms(key).max(of_any_key_ms))
+    /// What the next object under `key` must follow, if the disk has none there.
+    pub(super) async fn dates_of_deleted(&self, key: &Key) -> Result<Dates, Refusal> {
+        let Some((object, bucket)) = self.name_of(key) else { return Ok(Dates::default()) };
+        let table = self.date_notes().await?.table.read();
+        let noted_ms = table.date_s(object, bucket).saturating_mul(1000);
+        Ok(Dates {
+            own_ms: noted_ms.max(self.store.removed_date_ms(key)),
+            bound_ms: table.others_s().saturating_mul(1000),
+        })
     }
 
     /// Before a tombstone is written, as a crash just after it would take the date with it.
@@ -50,65 +60,137 @@ impl Replica {
         }
         let held = self.store.stat_with(key.clone(), Sight::Past { epoch: 0 }).await?;
         match held.filter(|it| it.version < version).and_then(|it| it.object) {
-            Some(object) => self.raise_date_note(object.attributes.modified_ms / 1000).await,
+            Some(object) => self.note_date(key, object.attributes.modified_ms).await.map(drop),
             None => Ok(()),
         }
     }
 
     /// After it is written, for an object that came in between.
     pub(super) async fn note_deleted_date(&self, key: &Key) -> Result<(), Refusal> {
-        match key::is_object(key) {
-            true => self.raise_date_note(self.store.removed_date_ms(key) / 1000).await,
-            false => Ok(()),
-        }
-    }
-
-    pub(crate) async fn noted_date_s(&self) -> Result<u64, Refusal> {
-        Ok(self.date_note().await?.durable_s.load(SeqCst))
-    }
-
-    /// Takes on what another disk has noted.
-    pub(crate) async fn inherit_date(&self, date_s: u64) -> Result<(), Refusal> {
-        if !self.is_wild(date_s) {
-            self.date_note.of_any_key_s.fetch_max(date_s, SeqCst);
-        }
-        self.raise_date_note(date_s).await
-    }
-
-    async fn raise_date_note(&self, date_s: u64) -> Result<(), Refusal> {
-        if date_s > self.noted_date_s().await? && !self.is_wild(date_s) {
-            self.store.delete_when_full(note_key(), note_version(date_s)).await?;
-            self.date_note.durable_s.fetch_max(date_s, SeqCst);
+        if self.note_date(key, self.store.removed_date_ms(key)).await? {
+            self.store.flush().await?;
         }
         Ok(())
     }
 
-    async fn date_note(&self) -> Result<&DateNote, Refusal> {
-        let note = &self.date_note;
-        note.read.get_or_try_init(|| Box::pin(self.read_date_note())).await?;
-        // The clock that let it in may have been put right since.
-        let date_s = note.durable_s.load(SeqCst);
-        if self.is_wild(date_s) {
-            self.store.forget(note_key(), note_version(date_s)).await?;
-            if note.durable_s.compare_exchange(date_s, 0, SeqCst, SeqCst).is_ok()
-                && self.is_wild(note.of_any_key_s.load(SeqCst))
-            {
-                note.of_any_key_s.store(0, SeqCst);
+    /// A disk may have the tombstone and never have had the object. It then takes the date from a
+    /// peer that has missed the delete. If that cannot be saved now, it is with the next date.
+    pub(crate) async fn note_missed_delete(
+        &self,
+        key: &Key,
+        ours: Option<&Stat>,
+        theirs: Option<&Stat>,
+    ) {
+        if let Some(&Stat { version, object: Some(object) }) = theirs
+            && ours.is_some_and(|it| it.object.is_none() && it.version > version)
+        {
+            self.note_date(key, object.attributes.modified_ms).await.ok();
+        }
+    }
+
+    pub(crate) async fn deleted_dates(&self) -> Result<DeletedDates, Refusal> {
+        Ok(self.date_notes().await?.table.read().export(None))
+    }
+
+    /// Those of a bucket that is empty. If the disk still has objects, it has missed their deletes.
+    pub(super) async fn dates_of_bucket(
+        &self,
+        id: BucketId,
+        name: u64,
+    ) -> Result<DeletedDates, Refusal> {
+        let start = key::bucket_start(id);
+        let (end, mut next) = (key::bucket_start(BucketId(id.0.saturating_add(1))), Some(start));
+        while let Some(start) = next {
+            let page = self.store.scan_readable(start, Some(end.clone()), PAGE_ENTRIES).await?;
+            for (key, stat) in page.entries {
+                self.note_date(&key, stat.object.map_or(0, |it| it.attributes.modified_ms)).await?;
             }
+            next = page.next;
         }
-        Ok(note)
+        Ok(self.date_notes().await?.table.read().export(Some(name)))
     }
 
-    async fn read_date_note(&self) -> Result<(), Refusal> {
-        if let Some(note) = self.store.stat(note_key()).await? {
-            self.date_note.durable_s.fetch_max(note.version.counter, SeqCst);
-            self.date_note.of_any_key_s.fetch_max(note.version.counter, SeqCst);
-        }
-        Ok(())
+    /// Takes on what other disks have noted, durably.
+    pub(crate) async fn inherit_dates(&self, dates: &DeletedDates) -> Result<(), Refusal> {
+        self.log_dates(dates).await?;
+        Ok(self.store.flush().await?)
     }
 
-    /// No object could be dated after such a date, and in the note it would hide every sound one.
-    fn is_wild(&self, date_s: u64) -> bool {
-        is_wild(date_s.saturating_mul(1000), self.node.env.runtime.wall_ms())
+    /// The hashes of an object's name and of its bucket's, if this node's map has that.
+    fn name_of(&self, key: &Key) -> Option<(u64, Option<u64>)> {
+        let parsed = Parsed::of(key).filter(|it| it.kind == Kind::Object)?;
+        let bucket = self.node.peek_map().bucket(parsed.bucket).map(|it| Name::hash(&it.name));
+        Some((Name::hash(parsed.name), bucket))
+    }
+
+    async fn note_date(&self, key: &Key, date_ms: u64) -> Result<bool, Refusal> {
+        match self.name_of(key) {
+            Some((object, Some(bucket))) if date_ms > 0 => {
+                let named = vec![(Name { object, bucket }, date_ms / 1000)];
+                self.log_dates(&DeletedDates { named, others_s: 0 }).await
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Done when `dates` are in the log, so that any later flush covers them. Says if it wrote any.
+    async fn log_dates(&self, dates: &DeletedDates) -> Result<bool, Refusal> {
+        let notes = self.date_notes().await?;
+        let mut saving = notes.saving.lock().await;
+        saving.unsaved.extend(notes.table.write().merge(dates, self.node.env.runtime.wall_ms()));
+        saving.sequence += 1;
+        let epoch = saving.sequence;
+        let save = async |&slot: &usize| {
+            let key = key::local(&[PREFIX, &(slot as u16).to_be_bytes()].concat());
+            let version = {
+                let table = notes.table.read();
+                let (Name { object, bucket }, date_s) = table.slot(slot);
+                Version {
+                    epoch,
+                    counter: date_s,
+                    writer: object,
+                    step: bucket,
+                    born: table.others_s(),
+                }
+            };
+            let written = self.store.delete_when_full(key.clone(), version);
+            match self.store.has_accepted(&key, version) {
+                true => Ok(()),
+                false => written.await.map(drop),
+            }
+        };
+        Box::pin(try_join_all(saving.unsaved.iter().map(save))).await?;
+        Ok(!std::mem::take(&mut saving.unsaved).is_empty())
+    }
+
+    async fn date_notes(&self) -> Result<&Notes, Refusal> {
+        self.date_notes.get_or_try_init(|| Box::pin(self.read_date_notes())).await
+    }
+
+    async fn read_date_notes(&self) -> Result<Notes, Refusal> {
+        let slots = (self.store.capacity_bytes() / ROOM_FOR_A_SLOT_BYTES) as usize;
+        let mut table = DateTable::new(slots.clamp(MIN_SLOTS, MAX_SLOTS));
+        let (prefix, mut saving) = (key::local(PREFIX), Saving::default());
+        let (now_ms, mut next) = (self.node.env.runtime.wall_ms(), Some(prefix.clone()));
+        while let Some(start) = next {
+            let end = Some(key::beyond(&prefix));
+            let page = self.store.scan_readable(start, end, PAGE_ENTRIES).await?;
+            for (key, stat) in page.entries {
+                let Ok(slot) = key[prefix.len()..].try_into().map(u16::from_be_bytes) else {
+                    continue;
+                };
+                let Version {
+                    epoch,
+                    counter: date_s,
+                    writer: object,
+                    step: bucket,
+                    born: others_s,
+                } = stat.version;
+                table.restore(slot.into(), (Name { object, bucket }, date_s), others_s, now_ms);
+                saving.sequence = saving.sequence.max(epoch);
+            }
+            next = page.next;
+        }
+        Ok(Notes { table: RwLock::new(table), saving: Mutex::new(saving) })
     }
 }

@@ -45,7 +45,7 @@ pub struct Replica {
     pub(crate) catalog: Catalog,
     pub(crate) floors: FloorNotes,
     vow: DiskVow,
-    date_note: dates::DateNote,
+    date_notes: dates::DateNotes,
     fence: fence::Fence,
     noted_flush_count: AtomicU64,
     copy_throttle: CopyThrottle,
@@ -78,7 +78,7 @@ impl Replica {
             node: node.clone(),
             guard: guard.clone(),
             vow: DiskVow::default(),
-            date_note: dates::DateNote::default(),
+            date_notes: dates::DateNotes::default(),
             fence: fence::Fence::new(),
             noted_flush_count: AtomicU64::new(0),
             copy_throttle: CopyThrottle::default(),
@@ -241,6 +241,12 @@ impl Handler<'_> {
                 .await?
             }
             Op::Dispute { key, version } => Box::pin(self.dispute(key, version)).await?,
+            Op::DeletedDates { bucket, name } => {
+                Reply::DeletedDates(Box::pin(replica.dates_of_bucket(bucket, name)).await?)
+            }
+            Op::InheritDates(dates) => {
+                Box::pin(replica.inherit_dates(&dates)).await.map(|()| Reply::Done)?
+            }
             Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
         };
         if writes {

@@ -122,15 +122,10 @@ impl Handler<'_> {
         } else {
             (key.clone(), held)
         };
-        let mut dates = Dates::default();
         match held.and_then(|it| it.object) {
-            Some(object) => dates.held_ms = object.attributes.modified_ms,
-            None if key::is_object(&key) => {
-                dates.deleted_ms = self.replica.deleted_date_ms(&key).await?;
-            }
-            None => {}
+            Some(object) => Ok(Dates { own_ms: object.attributes.modified_ms, bound_ms: 0 }),
+            None => self.replica.dates_of_deleted(&key).await,
         }
-        Ok(dates)
     }
 }
 

@@ -52,8 +52,8 @@ impl Host {
                 disk.replica.drain().await?;
                 disk.look_up(&keys).await.map(Answer::Stats)
             }
-            Question::DeletedDate(disk) => {
-                serving(disk)?.replica.noted_date_s().await.map(Answer::Second)
+            Question::DeletedDates(disk) => {
+                serving(disk)?.replica.deleted_dates().await.map(Answer::DeletedDates)
             }
             Question::Verify { disk, key, offset } => {
                 serving(disk)?.verify(key, offset).await.map(Answer::Verified)

@@ -1,13 +1,16 @@
 //! One node's wall clock is days out.
 
+use std::rc::Rc;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cairn_bench::history::Condition;
-use cairn_cluster::{Error, Runtime, key};
+use cairn_cluster::{Error, Host, Operation, Runtime, key};
 use cairn_map::NodeId;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{sleep, timeout};
-use cairn_sim::cluster::{Crash, ms, until, until_nothing};
-use cairn_store::Stat;
+use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
+use cairn_store::{Key, Stat};
 use futures::future::join_all;
 
 use crate::full_disks::fill;
@@ -81,6 +84,14 @@ async fn entry_at(stage: &Stage, node: NodeId, name: &str) -> Option<Stat> {
     stat.expect("it runs").expect("its disk is well")
 }
 
+/// The disk's records of deleted dates. The counter of each is a date in seconds.
+async fn date_notes(stage: &Stage, node: NodeId) -> Vec<(Key, Stat)> {
+    let store = stage.machine(node).replicas().remove(0).store.clone();
+    let (start, end) = (key::local(b"deleted/"), key::local(b"deleted0"));
+    let page = stage.machine(node).perform(move |_| store.scan(start, Some(end), 4096)).await;
+    page.expect("it runs").expect("its disk is well").entries
+}
+
 fn set_clocks(stage: &Stage, error_ms: i64) {
     [A, B, C, WRITER].into_iter().for_each(|node| set_clock(stage, node, error_ms));
 }
@@ -91,6 +102,32 @@ async fn put_ahead(stage: &Stage, error_ms: i64) -> Result<u64, Violation> {
     stage.put().await?;
     set_clocks(stage, 0);
     Ok(date_ms(stage).await)
+}
+
+/// The clocks are ahead for the deletes too, so no disk can tell that the dates are.
+async fn put_and_delete(stage: &Stage, names: impl IntoIterator<Item: AsRef<str>>, error_ms: i64) {
+    set_clocks(stage, error_ms);
+    for name in names {
+        stage.client(WRITER).put(name.as_ref(), 100).await.expect("all are well");
+        stage.client(WRITER).delete(name.as_ref()).await.expect("all are well");
+    }
+    sleep(ms(100)).await;
+    set_clocks(stage, 0);
+}
+
+/// More than the stage's small disks keep dates of.
+fn many_names(prefix: &str) -> impl Iterator<Item = String> {
+    (0..100).map(move |number| format!("{prefix}-{number}"))
+}
+
+async fn replace_members(stage: &Stage) -> Played {
+    for node in [A, B, C] {
+        let old = stage.disk(node).id;
+        stage.wipe(node);
+        until("it is replaced", || !stage.holders(KEY).contains(&old)).await?;
+        stage.until_whole().await?;
+    }
+    Ok(())
 }
 
 async fn expect_a_later_second(stage: &Stage, old_ms: u64) {
@@ -214,10 +251,7 @@ fn a_deleted_date_outlasts_its_tombstone_a_restart_and_clocks_that_go_back() {
 fn a_deleted_date_drags_no_other_key_and_a_wild_one_hides_no_sound_one() {
     holds(async |stage| {
         let client = stage.client(WRITER);
-        put_ahead(&stage, EIGHT_DAYS_MS).await?;
-        set_clocks(&stage, EIGHT_DAYS_MS);
-        client.delete(KEY).await.expect("all are well");
-        set_clocks(&stage, 0);
+        put_and_delete(&stage, ["wild"], EIGHT_DAYS_MS).await;
         restart_members(&stage).await?;
         set_clock(&stage, A, EIGHT_DAYS_MS);
         expect_no_drag(&stage, "second").await;
@@ -237,12 +271,7 @@ fn a_deleted_date_outlasts_the_disks_that_held_the_object() {
     holds(async |stage| {
         let old_ms = put_ahead(&stage, TEN_MINUTES_MS).await?;
         stage.client(WRITER).delete(KEY).await.expect("all are well");
-        for node in [A, B, C] {
-            let old = stage.disk(node).id;
-            stage.wipe(node);
-            until("it is replaced", || !stage.holders(KEY).contains(&old)).await?;
-            stage.until_whole().await?;
-        }
+        replace_members(&stage).await?;
         stage.put().await?;
         expect_a_later_second(&stage, old_ms).await;
         Ok(())
@@ -260,7 +289,7 @@ fn an_object_dated_over_15_minutes_ahead_is_replaced_by_a_later_one() {
 }
 
 #[test]
-fn a_wild_date_is_passed_by_each_kind_of_overwrite_and_ends_with_a_delete() {
+fn a_wild_date_is_passed_by_each_kind_of_overwrite_and_by_a_put_after_a_delete() {
     holds(async |stage| {
         let client = stage.client(WRITER);
         let old_ms = put_ahead(&stage, EIGHT_DAYS_MS).await?;
@@ -274,9 +303,12 @@ fn a_wild_date_is_passed_by_each_kind_of_overwrite_and_ends_with_a_delete() {
         client.put_part(&mut upload, 10).await.expect("all are well");
         client.complete(upload).await.expect("all are well");
         expect_a_later_second(&stage, old_ms).await;
+        let old_ms = date_ms(&stage).await;
         client.delete(KEY).await.expect("all are well");
-        sleep(ms(100)).await;
-        expect_no_drag(&stage, KEY).await;
+        restart_members(&stage).await?;
+        expect_no_drag(&stage, "other").await;
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
         Ok(())
     });
 }
@@ -306,10 +338,7 @@ fn a_deleted_date_outlasts_a_power_cut_just_after_each_tombstone() {
 #[test]
 fn a_wild_date_hides_no_sound_one_though_no_restart_comes_between_them() {
     holds(async |stage| {
-        put_ahead(&stage, EIGHT_DAYS_MS).await?;
-        set_clocks(&stage, EIGHT_DAYS_MS);
-        stage.client(WRITER).delete(KEY).await.expect("all are well");
-        sleep(ms(100)).await;
+        put_and_delete(&stage, ["wild"], EIGHT_DAYS_MS).await;
         let old_ms = put_ahead(&stage, TEN_MINUTES_MS).await?;
         stage.client(WRITER).delete(KEY).await.expect("all are well");
         restart_members(&stage).await?;
@@ -331,11 +360,9 @@ fn full_disks_note_a_deleted_date_while_the_third_takes_no_flush() {
         deleted.expect("two disks work");
         restart_members(&stage).await?;
         for node in [A, B] {
-            let store = stage.machine(node).replicas().remove(0).store.clone();
-            let note =
-                stage.machine(node).perform(move |_| store.stat(key::local(b"deleted"))).await;
-            let note = note.expect("it runs").expect("its disk is well");
-            assert_eq!(note.map(|it| it.version.counter), Some(old_ms / 1000));
+            let notes = date_notes(&stage, node).await;
+            let dates_s = Vec::from_iter(notes.iter().map(|(_, it)| it.version.counter));
+            assert_eq!(dates_s, [old_ms / 1000]);
         }
         Ok(())
     });
@@ -365,8 +392,7 @@ fn a_slow_conditional_put_is_not_dated_in_the_future_while_all_clocks_are_right(
 }
 
 #[test]
-#[should_panic(expected = "all say: the new object passes for the old")]
-fn known_issue_a_deleted_object_dated_over_15_minutes_ahead_is_followed_by_an_earlier_one() {
+fn a_deleted_object_dated_over_15_minutes_ahead_is_followed_by_a_later_one() {
     holds(async |stage| {
         let old_ms = put_ahead(&stage, 2 * TEN_MINUTES_MS).await?;
         stage.client(WRITER).delete(KEY).await.expect("all are well");
@@ -387,11 +413,9 @@ fn known_issue_an_object_that_an_earlier_release_deleted_is_followed_by_an_earli
         sleep(ms(100)).await;
         for node in [A, B, C] {
             let store = stage.machine(node).replicas().remove(0).store.clone();
-            let forget = async move {
-                let note = store.stat(key::local(b"deleted")).await.ok()??;
-                store.forget(key::local(b"deleted"), note.version).await.ok()
-            };
-            assert_eq!(stage.machine(node).perform(|_| forget).await, Some(Some(true)));
+            let (key, note) = date_notes(&stage, node).await.remove(0);
+            let forget = move |_| store.forget(key, note.version);
+            assert_eq!(stage.machine(node).perform(forget).await, Some(Ok(true)));
         }
         restart_members(&stage).await?;
         stage.put().await?;
@@ -401,8 +425,7 @@ fn known_issue_an_object_that_an_earlier_release_deleted_is_followed_by_an_earli
 }
 
 #[test]
-#[should_panic(expected = "all say: the new object passes for the old")]
-fn known_issue_an_object_in_a_bucket_that_is_made_again_is_dated_before_the_old_one() {
+fn an_object_in_a_bucket_that_is_made_again_is_dated_after_the_old_one() {
     holds(async |stage| {
         let date_in_a_new_bucket = async || {
             let life = stage
@@ -430,8 +453,7 @@ fn known_issue_an_object_in_a_bucket_that_is_made_again_is_dated_before_the_old_
 }
 
 #[test]
-#[should_panic(expected = "all say: other is dated in the future")]
-fn known_issue_after_a_restart_a_deleted_date_in_the_future_passes_to_other_keys() {
+fn after_a_restart_a_deleted_date_in_the_future_passes_to_no_other_key() {
     holds(async |stage| {
         put_ahead(&stage, TEN_MINUTES_MS).await?;
         stage.client(WRITER).delete(KEY).await.expect("all are well");
@@ -441,12 +463,171 @@ fn known_issue_after_a_restart_a_deleted_date_in_the_future_passes_to_other_keys
     });
 }
 
-/// It cannot be told from a busy key that has run up to the limit.
+/// It must not be taken for a busy key that has run up to the limit.
 #[test]
-#[should_panic(expected = "all say: the new object passes for the old")]
-fn known_issue_an_object_dated_just_15_minutes_ahead_is_replaced_by_one_of_the_same_date() {
+fn an_object_dated_just_15_minutes_ahead_is_replaced_by_a_later_one() {
     holds(async |stage| {
         let old_ms = put_ahead(&stage, 900_900).await?;
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_date_that_was_deleted_under_wrong_clocks_passes_to_no_other_key_on_any_disk() {
+    holds(async |stage| {
+        put_and_delete(&stage, ["ahead"], TEN_MINUTES_MS).await;
+        put_and_delete(&stage, many_names("sound"), 0).await;
+        restart_members(&stage).await?;
+        expect_no_drag(&stage, "second").await;
+        replace_members(&stage).await?;
+        expect_no_drag(&stage, "third").await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_date_that_later_ones_have_crowded_out_is_still_followed() {
+    holds(async |stage| {
+        put_and_delete(&stage, many_names("wild"), EIGHT_DAYS_MS).await;
+        let old_ms = put_ahead(&stage, TEN_MINUTES_MS / 2).await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        put_and_delete(&stage, many_names("later"), TEN_MINUTES_MS).await;
+        restart_members(&stage).await?;
+        replace_members(&stage).await?;
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
+        Ok(())
+    });
+}
+
+/// Leaves an object that is dated ahead on A, and its tombstone on C. Only B has had both.
+async fn miss_a_put_and_its_delete(stage: &Stage) -> Result<u64, Violation> {
+    stage.client(WRITER).delete(KEY).await.expect("all are well");
+    set_clocks(stage, TEN_MINUTES_MS);
+    stage.put_without(C).await?;
+    set_clocks(stage, 0);
+    let (old_ms, _cut) = (date_ms(stage).await, stage.cut(READER, [A]));
+    stage.client(READER).delete(KEY).await.expect("two are there");
+    Ok(old_ms)
+}
+
+#[test]
+fn a_newcomer_learns_a_date_from_a_member_that_has_missed_the_delete() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
+        let rounds = [A, C].map(|node| stage.hold_rounds(node));
+        let old_ms = miss_a_put_and_its_delete(&stage).await?;
+        let (unheard, later) = (stage.cut(D, [B]), stage.hold(D, [A], "List"));
+        stage.order(Operation::Drain(vec![stage.disk(B).id])).await?;
+        until_nothing(async || {
+            entry_at(&stage, D, KEY).await.is_none().then(|| "D has no tombstone".into())
+        })
+        .await?;
+        later.release();
+        until("B has left", || !stage.holders(KEY).contains(&stage.disk(B).id)).await?;
+        let _cut = stage.cut(WRITER, [A]);
+        stage.put().await?;
+        let new = entry_at(&stage, D, KEY).await.and_then(|it| it.object).expect("it was put");
+        assert!(new.attributes.modified_ms / 1000 > old_ms / 1000, "it passes for the old");
+        drop((rounds, unheard));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_bucket_that_is_made_again_learns_a_date_from_a_member_that_has_missed_the_delete() {
+    holds(async |stage| {
+        let _rounds = [A, C].map(|node| stage.hold_rounds(node));
+        let old_ms = miss_a_put_and_its_delete(&stage).await?;
+        let _unheard = ["DeletedDates", "Reserve"].map(|what| stage.hold(READER, [B], what));
+        let old = stage.map().buckets().next().cloned().expect("the stage has one");
+        let again = async move |host: Arc<Host>| {
+            let node = host.coordinator();
+            node.delete_bucket(old.id).await?;
+            node.create_bucket(&old.name, 0, Default::default()).await?;
+            let bucket = node.bucket(&old.name).await?;
+            node.put(&bucket, KEY, 0).commit([7; 16], Bytes::new()).await
+        };
+        let new = stage.machine(READER).perform(again).await.expect("it runs");
+        let new_ms = new.expect("a quorum is there").attributes.modified_ms;
+        assert!(new_ms / 1000 > old_ms / 1000, "it passes for the old");
+        Ok(())
+    });
+}
+
+/// Makes a bucket if it is not there, puts these objects and deletes them. Gives their dates.
+async fn dates_in(world: &World, name: &'static str, objects: Vec<String>) -> Vec<u64> {
+    let machine = world.machine(A);
+    let life = machine.perform(move |host| {
+        let node = host.coordinator().clone();
+        async move {
+            node.create_bucket(name, 0, Default::default()).await?;
+            let (bucket, mut dates_ms) = (node.bucket(name).await?, Vec::new());
+            for object in &objects {
+                let info = node.put(&bucket, object, 0).commit([7; 16], Bytes::new()).await?;
+                node.delete(&bucket, object).await?;
+                dates_ms.push(info.attributes.modified_ms);
+            }
+            node.delete_bucket(bucket.id).await.map(|()| dates_ms)
+        }
+    });
+    life.await.expect("it runs").expect("a quorum is there")
+}
+
+/// Each object goes to other disks the second time. One node is away for the first.
+#[test]
+fn in_a_large_cluster_a_bucket_that_is_made_again_follows_the_old_dates_name_by_name() {
+    let layout = || {
+        let mut layout = Layout::plain(8);
+        (layout.upkeep.partitions_per_disk, layout.config.quorum_timeout) = (4, ms(20_000));
+        layout
+    };
+    let scene = async |world: Rc<World>| {
+        let set_clocks = |error_ms| {
+            for life in world.machines().iter().filter_map(|it| it.life()) {
+                life.runtime.set_wall_error_ms(error_ms);
+            }
+        };
+        let names = |prefix| Vec::from_iter(many_names(prefix).take(20));
+        world.machine(C).crash(Crash::Power);
+        set_clocks(2 * TEN_MINUTES_MS);
+        let old_ms = dates_in(&world, "again", names("old")).await;
+        set_clocks(0);
+        world.machine(C).start();
+        world.until_whole().await?;
+        let mut others_ms = dates_in(&world, "other", names("old")).await;
+        others_ms.extend(dates_in(&world, "again", names("new")).await);
+        let now_ms = world.machine(A).life().expect("it runs").runtime.wall_ms();
+        assert!(others_ms.iter().all(|&it| it <= now_ms), "another object is dated in the future");
+        let new_ms = dates_in(&world, "again", names("old")).await;
+        let is_later = |(old_ms, new_ms): (&u64, &u64)| new_ms / 1000 > old_ms / 1000;
+        assert!(old_ms.iter().zip(&new_ms).all(is_later), "a new object passes for the old");
+        Ok(())
+    };
+    campaign(6).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
+}
+
+#[test]
+#[should_panic(expected = "all say: other is dated in the future")]
+fn known_issue_more_deleted_dates_in_the_future_than_a_disk_keeps_pass_to_other_keys() {
+    holds(async |stage| {
+        put_and_delete(&stage, many_names("ahead"), TEN_MINUTES_MS).await;
+        expect_no_drag(&stage, "other").await;
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: the new object passes for the old")]
+fn known_issue_a_date_over_15_minutes_ahead_that_is_crowded_out_is_followed_by_an_earlier_one() {
+    holds(async |stage| {
+        let old_ms = put_ahead(&stage, 2 * TEN_MINUTES_MS).await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        put_and_delete(&stage, many_names("later"), 2 * TEN_MINUTES_MS + 5000).await;
+        restart_members(&stage).await?;
         stage.put().await?;
         expect_a_later_second(&stage, old_ms).await;
         Ok(())

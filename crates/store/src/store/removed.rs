@@ -1,4 +1,4 @@
-//! The dates of the objects that have left the index since the store opened. A tombstone has none.
+//! The latest dates of the objects that have left the index since the store opened. A tombstone has none.
 
 use std::collections::BTreeMap;
 
@@ -7,11 +7,9 @@ use xxhash_rust::xxh3::xxh3_64;
 /// At so many keys, the half with the earlier dates is forgotten.
 const KEYS: usize = 4096;
 
-/// The latest dates are kept by key, so that one in the future has no bearing on other keys.
 #[derive(Default)]
 pub struct RemovedDates {
     by_hash: BTreeMap<u64, u64>,
-    forgotten_ms: u64,
 }
 
 impl RemovedDates {
@@ -22,13 +20,12 @@ impl RemovedDates {
             let mut dates_ms = Vec::from_iter(self.by_hash.values().copied());
             let median_ms = *dates_ms.select_nth_unstable(KEYS / 2).1;
             self.by_hash.retain(|_, date_ms| *date_ms > median_ms);
-            self.forgotten_ms = self.forgotten_ms.max(median_ms);
         }
     }
 
-    /// No earlier than any date that was noted for `key`.
-    pub fn bound_ms(&self, key: &[u8]) -> u64 {
-        self.by_hash.get(&xxh3_64(key)).copied().unwrap_or(0).max(self.forgotten_ms)
+    /// The latest date that is remembered for `key`, or 0.
+    pub fn date_ms(&self, key: &[u8]) -> u64 {
+        self.by_hash.get(&xxh3_64(key)).copied().unwrap_or(0)
     }
 }
 
@@ -37,12 +34,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn no_date_is_forgotten_downwards_and_a_wild_one_stays_with_its_key() {
+    fn the_latest_dates_are_kept_and_a_wild_one_stays_with_its_key() {
         let (mut dates, count) = (RemovedDates::default(), 5 * KEYS as u64);
         dates.note(b"wild", u64::MAX);
         (0..count).for_each(|it| dates.note(&it.to_le_bytes(), it));
         assert!(dates.by_hash.len() < KEYS);
-        assert!((0..count).all(|it| (it..count).contains(&dates.bound_ms(&it.to_le_bytes()))));
-        assert_eq!(dates.bound_ms(b"wild"), u64::MAX);
+        let mut latest = (0..count).rev().take(KEYS / 2 - 2);
+        assert!(latest.all(|it| dates.date_ms(&it.to_le_bytes()) == it));
+        assert_eq!(dates.date_ms(b"other"), 0);
+        assert_eq!(dates.date_ms(b"wild"), u64::MAX);
     }
 }

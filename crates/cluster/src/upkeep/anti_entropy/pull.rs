@@ -78,6 +78,7 @@ impl Pull<'_> {
             return Some(false);
         }
         let ours = self.disk.replica.store.stat(key.clone()).await.ok()?;
+        self.disk.replica.note_missed_delete(key, ours.as_ref(), Some(theirs)).await;
         Some(ours.is_none_or(|ours| ours.version < theirs.version))
     }
 

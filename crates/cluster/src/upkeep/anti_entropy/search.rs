@@ -53,12 +53,12 @@ impl Pull<'_> {
             }
         }
         let shortfalls = self.take_all(left).await?;
-        self.inherit_date(partitions).await.map(|()| shortfalls)
+        self.inherit_dates(partitions).await.map(|()| shortfalls)
     }
 
     /// A disk that is new to a partition, or was rolled back, must know the dates of what has been
     /// deleted there. It asks last, as the source may delete an object before it is copied.
-    async fn inherit_date(&self, partitions: &[PartitionId]) -> Option<()> {
+    async fn inherit_dates(&self, partitions: &[PartitionId]) -> Option<()> {
         let disk = self.map.disk(self.disk.id())?;
         let is_new = |&id: &PartitionId| {
             disk.rolled_back.contains(id) || self.map.settled_members(id).all(|it| it != disk.id)
@@ -66,8 +66,8 @@ impl Pull<'_> {
         if !partitions.iter().any(is_new) {
             return Some(());
         }
-        match self.ask(Question::DeletedDate(self.source)).await? {
-            Answer::Second(date_s) => self.disk.replica.inherit_date(date_s).await.ok(),
+        match self.ask(Question::DeletedDates(self.source)).await? {
+            Answer::DeletedDates(dates) => self.disk.replica.inherit_dates(&dates).await.ok(),
             _ => None,
         }
     }
@@ -171,6 +171,7 @@ impl Pull<'_> {
                 let Answer::Stats(stats) = self.ask(look_up).await? else { return None };
                 for ((key, ours), theirs) in page.iter().zip(stats) {
                     let partition = self.table.partition_of(key)?;
+                    self.disk.replica.note_missed_delete(key, Some(ours), theirs.as_ref()).await;
                     surplus.note(partition, self.horizon(partition), key, ours, theirs.as_ref());
                 }
             }
