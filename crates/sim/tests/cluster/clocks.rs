@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_bench::history::Condition;
 use cairn_cluster::{Error, Host, Operation, Runtime, key};
-use cairn_map::NodeId;
+use cairn_map::{Member, NodeId};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{sleep, timeout};
 use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
@@ -520,19 +520,24 @@ fn a_newcomer_learns_a_date_from_a_member_that_has_missed_the_delete() {
         stage.until_whole().await?;
         let rounds = [A, C].map(|node| stage.hold_rounds(node));
         let old_ms = miss_a_put_and_its_delete(&stage).await?;
-        let (unheard, later) = (stage.cut(D, [B]), stage.hold(D, [A], "List"));
-        stage.order(Operation::Drain(vec![stage.disk(B).id])).await?;
+        let later = stage.hold(D, [A], "List");
+        stage.machine(B).crash(Crash::Power);
+        stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;
         until_nothing(async || {
             entry_at(&stage, D, KEY).await.is_none().then(|| "D has no tombstone".into())
         })
         .await?;
         later.release();
-        until("B has left", || !stage.holders(KEY).contains(&stage.disk(B).id)).await?;
+        let votes = |it: &Member| it.disk == stage.disk(D).id && it.votes;
+        until("D votes", || {
+            stage.map().members(PARTITION).is_some_and(|it| it.disks.iter().any(votes))
+        })
+        .await?;
         let _cut = stage.cut(WRITER, [A]);
         stage.put().await?;
         let new = entry_at(&stage, D, KEY).await.and_then(|it| it.object).expect("it was put");
         assert!(new.attributes.modified_ms / 1000 > old_ms / 1000, "it passes for the old");
-        drop((rounds, unheard));
+        drop(rounds);
         Ok(())
     });
 }
@@ -549,7 +554,9 @@ fn a_bucket_that_is_made_again_learns_a_date_from_a_member_that_has_missed_the_d
             node.delete_bucket(old.id).await?;
             node.create_bucket(&old.name, 0, Default::default()).await?;
             let bucket = node.bucket(&old.name).await?;
-            node.put(&bucket, KEY, 0).commit([7; 16], Bytes::new()).await
+            let new = node.put(&bucket, KEY, 0).commit([7; 16], Bytes::new()).await?;
+            node.delete(&bucket, KEY).await?;
+            node.delete_bucket(bucket.id).await.map(|()| new)
         };
         let new = stage.machine(READER).perform(again).await.expect("it runs");
         let new_ms = new.expect("a quorum is there").attributes.modified_ms;
