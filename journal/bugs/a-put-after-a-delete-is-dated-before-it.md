@@ -13,22 +13,24 @@ A write is [not dated before the object that it replaces](a-slow-clock-dates-an-
 
 ## Fix
 
-A voter that has no object tells a bound on the dates of those that it has deleted (`replica/dates.rs`).
+Each disk keeps the 2,048 latest dates of deleted objects by name, durably, and one bound for the rest (`deleted_dates.rs`, `replica/dates.rs`). A voter that has no object tells both.
 
-- The store keeps the 2,048 to 4,096 latest such dates by key, in memory, and one bound for the rest (`store/removed.rs`). So a date in the future moves only its own key.
-- Before it writes a tombstone, the disk raises one durable note to that object's second. After the next opening, the note holds for all its keys.
-- A disk that joins a partition, or was rolled back, takes on the notes of its sources before its round counts.
-- A date over 30 minutes ahead is not noted, and a coordinator ignores a voter that tells one. A voter's clock never becomes a bound: only dates that objects had do.
-
-An overwrite follows a live object's date however far ahead that is, as voters tell it apart from their bound. A delete ends such a date.
+- The next object of that name follows the date however far ahead it is, as an overwrite does. No other object is moved by it.
+- A date goes into the log before its tombstone. No clock decides whether it is kept, as the clock may be the wrong one.
+- A disk that joins a partition, or was rolled back, takes on the dates of its sources before its round counts. One that has only the tombstone takes the date from a peer that has missed the delete.
+- Before a bucket is removed, its dates are read from a quorum of every partition and written to a quorum of every partition (`coordinator/bequest.rs`). The latest 512 go by name, and the rest as a bound for that bucket's name.
+- A bound moves a date by 15 minutes at most. A date over 30 minutes ahead is *wild*: it never becomes a bound, and wild dates keep only half of a table.
+- A key that is written many times a second is held 15 minutes ahead. Only a date that writes have pushed there is held, which its milliseconds show (`coordinator/dating.rs`). Two writes then share a date only within one second, as with right clocks.
 
 A conditional put reserves its claim and not its key, so a voter answers for a claim with the date of the claim's key.
 
 | Not chosen | Why |
 |---|---|
+| One durable date for each disk | It was the first fix. After a restart a date in the future passed to all new keys, and so could not be followed beyond 15 minutes. |
 | A date in the tombstone | It changes the disk format, and goes when the tombstone is dropped. |
 | The tombstone's counter, which is a clock reading | One wild clock raises the counters of all keys. |
 | Each voter tells the latest date that it has stored | Every put would have to pass every other by a second, so a busy cluster would never come back from one date in the future. |
+| A date in the map for each removed bucket | It would move every object of the new bucket, and go back with a restored registry. |
 
 ## What is left
 
@@ -36,32 +38,31 @@ Each has a `known_issue_` test in `clocks.rs`. All take an object that is dated 
 
 | What happens | Why it stays |
 |---|---|
-| A deleted object that is dated over 15 minutes ahead is followed by an earlier date. | Keys that a disk no longer tells apart share one bound, so to follow it would date every new object that far ahead. A durable date for each such key, handed on with its partition, would cure it. That was not built. |
-| After a disk opens or joins, a deleted date that is still ahead passes to all its new keys, by 15 minutes at most. | The same cause. It is the price of the fix: a date that is too late gives no 304 for new bytes. |
-| An overwrite shares the date of an object that is within a second of 15 minutes ahead. | That is also where a busy key is held. Without the limit, a step of 2 s in the clocks would send a busy key years ahead. |
-| An object that an earlier release deleted is followed by an earlier date. | No fix exists, short of dating all objects ahead after an upgrade: that release kept the date nowhere. |
-| So is an object whose bucket was removed and made again. | The new bucket has other keys, on other disks. The registry would have to keep a date for each removed name. That was not built. |
+| An object that an earlier release deleted is followed by an earlier date. | That release kept the date nowhere: it leaves the same tombstone whatever the date was. Only dating every new object ahead would cover it. |
+| If a disk has deleted over 2,048 objects whose dates are still ahead, its new objects are dated ahead too, by 15 minutes at most. So are those of a bucket that is made again, if the old one had over 512. | Clocks can go back at any time, so any date may come to matter. To be exact, a disk would have to keep one for every name that it has ever deleted. With less, a forgotten name gets either a date that may be too late or one that may be too early, and only the second gives 304 for new bytes. |
+| In that case, or with half as many wild dates, a forgotten date that is over 15 minutes ahead is followed by an earlier one. | The same. To follow it would date every new object on that disk as far ahead, which may be years. |
 
-Attacked: with staged scenes. Full disks delete and write the note while a third takes no flush. By reading, memory is bounded, uploads expire by their own date and not by these, and a note that fails gives 503, never an error that denies the delete.
-Four things broke, and are fixed:
-
-- A power cut between the tombstone and the note lost the date. The note now comes first.
-- A note that wrong clocks had made wild hid every later date until the next opening. It is now dropped when the disk's clock shows it to be wild. So a clock that falls 30 minutes behind drops a sound one.
-- An object dated over 15 minutes ahead was overwritten by an earlier one.
-- With right clocks, a slow conditional put was dated ahead, as it judged a new object by old clock readings. They are now aged.
+Attacked: the first fix, with staged scenes. A power cut between the tombstone and its date lost the date; a wild date hid every later one; an object dated over 15 minutes ahead was overwritten by an earlier one; and with right clocks a slow conditional put was dated ahead. Those are fixed.
+The table and the passing on of a bucket's dates came later, and have not been attacked.
 
 ## Test
 
-In `clocks.rs`: `an_object_is_dated_after_one_that_was_deleted`, `a_deleted_date_outlasts_its_tombstone_a_restart_and_clocks_that_go_back`, `a_deleted_date_outlasts_the_disks_that_held_the_object`,
-and `a_deleted_date_drags_no_other_key_and_a_wild_one_hides_no_sound_one`.
-For the attack: `a_deleted_date_outlasts_a_power_cut_just_after_each_tombstone`, `a_wild_date_hides_no_sound_one_though_no_restart_comes_between_them`,
-`a_wild_date_is_passed_by_each_kind_of_overwrite_and_ends_with_a_delete`, `a_slow_conditional_put_is_not_dated_in_the_future_while_all_clocks_are_right`, and `full_disks_note_a_deleted_date_while_the_third_takes_no_flush`.
+All are in `clocks.rs`. The first case is `an_object_is_dated_after_one_that_was_deleted`. These four showed what the first fix left:
+
+- `after_a_restart_a_deleted_date_in_the_future_passes_to_no_other_key`
+- `a_deleted_object_dated_over_15_minutes_ahead_is_followed_by_a_later_one`
+- `an_object_in_a_bucket_that_is_made_again_is_dated_after_the_old_one`
+- `an_object_dated_just_15_minutes_ahead_is_replaced_by_a_later_one`
+
+Others there cover power cuts, full and replaced disks, a full table, members that missed the put or the delete, and a bucket whose objects change partitions.
 
 ## Cost
 
-None of this was timed. A delete of an object from a later second than any that the disk has deleted waits for a second flush. A delete, or reserving a claim, looks up one more key. A disk takes about 100 KB more memory.
-There is one new question between nodes, `DeletedDate`, and one more number in the answer to a reservation. The disk format is the same: the note is a tombstone under a local key.
+None of this was timed.
 
-If a disk opens or joins while a deleted date is still in the future, all new keys on it are dated ahead until that date has come, by 15 minutes at most. The same goes for a disk that has deleted over 2,048 such objects.
-Load can prolong that: over 2,048 deletes a second on one disk, of objects that are under a second old. So can one key that is dated ahead and is put and deleted more than once a second: it stays 15 minutes ahead, and so does the note.
-A key that is over 15 minutes ahead gains a second with each overwrite, until it is deleted or the clocks catch up.
+- Deleting an object writes one more record, under the same flush, unless the object is older than the disk's bound. A delete, or reserving a claim, looks up one more key.
+- A disk takes about 250 KB more memory, and 130 KB of room. One of under 32 MiB keeps fewer dates. The disk format is the same: the dates are tombstones under local keys.
+- A disk that joins a partition reads up to 50 KB more from each source. Removing a bucket reads as much from every disk, has each scan the bucket once more, and writes up to 513 records to each. It gets 503 if that takes over 5 s.
+- A delete no longer ends a wrong date. A name that is over 15 minutes ahead gains a second with each put until the clocks catch up.
+- A disk whose clock falls 30 minutes behind takes sound dates for wild ones, and may drop them.
+- Load can keep a bound ahead once it is: over 2,048 deletes a second on one disk, of objects that are under a second old.

@@ -22,13 +22,16 @@ pub(crate) struct Name {
 }
 
 impl Name {
+    /// Stands for all the objects of a removed bucket that are not named.
+    const OTHERS: u64 = 0;
+
     pub fn hash(name: impl AsRef<[u8]>) -> u64 {
         xxh3_64(name.as_ref())
     }
 }
 
 /// What one table tells another. Dates are in whole seconds, as clients see them.
-#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct DeletedDates {
     pub named: Vec<(Name, u64)>,
     /// No earlier than any that is left out.
@@ -55,6 +58,19 @@ impl DateTable {
 
     pub fn others_s(&self) -> u64 {
         self.others_s
+    }
+
+    /// No earlier than the date of any object of `bucket` that it does not name, unless that is wild.
+    pub fn bound_s(&self, bucket: Option<u64>, now_ms: u64) -> u64 {
+        latest_sound_s([self.others_s, self.date_s(Name::OTHERS, bucket)], now_ms)
+    }
+
+    /// For a table with the dates of one `bucket`. Its bound then has no bearing on other buckets.
+    pub fn bequest(&self, bucket: u64) -> DeletedDates {
+        let mut named = self.export(Some(bucket)).named;
+        named.push((Name { object: Name::OTHERS, bucket }, self.others_s));
+        named.retain(|&(_, date_s)| date_s > 0);
+        DeletedDates { named, others_s: 0 }
     }
 
     pub fn slot(&self, slot: usize) -> (Name, u64) {
@@ -122,9 +138,12 @@ impl DateTable {
 
     /// A wild bound would hide every sound one. The clock that let it in may have been put right.
     fn raise_bound(&mut self, date_s: u64, now_ms: u64) {
-        let sound = [self.others_s, date_s].into_iter().filter(|&it| !is_wild_s(it, now_ms));
-        self.others_s = sound.max().unwrap_or(0);
+        self.others_s = latest_sound_s([self.others_s, date_s], now_ms);
     }
+}
+
+fn latest_sound_s(dates_s: [u64; 2], now_ms: u64) -> u64 {
+    dates_s.into_iter().filter(|&it| !is_wild_s(it, now_ms)).max().unwrap_or(0)
 }
 
 fn is_wild_s(date_s: u64, now_ms: u64) -> bool {
@@ -154,6 +173,14 @@ mod tests {
         (1..=100).for_each(|it| drop(note(&mut table, it, it, it)));
         assert!((1..=100).all(|it| (it..=100).contains(&bound_s(&table, it))));
         assert_eq!([Some(1), None, Some(2)].map(|bucket| table.date_s(0, bucket)), [600, 600, 0]);
+    }
+
+    #[test]
+    fn the_bound_of_a_removed_bucket_holds_for_its_name_and_no_other() {
+        let (mut removed, mut heir) = (DateTable::new(SLOTS), DateTable::new(2 * SLOTS));
+        (1..=100).for_each(|it| drop(note(&mut removed, it, 600, 0)));
+        heir.merge(&removed.bequest(1), 0);
+        assert_eq!([1, 2].map(|bucket| heir.bound_s(Some(bucket), 0)), [600, 0]);
     }
 
     #[test]

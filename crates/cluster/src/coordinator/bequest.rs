@@ -10,15 +10,18 @@ use cairn_map::{Bucket, DiskId, Map, Member, PartitionId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use crate::deleted_dates::{DateTable, DeletedDates, MAX_SLOTS, Name};
+use crate::deleted_dates::{DateTable, MAX_SLOTS, Name};
 use crate::message::{Op, Refusal, Reply, Request, Target};
 use crate::retry::Retries;
 use crate::{Coordinator, Error};
 
+/// So many go by name. More would crowd the dates of other buckets out of every disk's table.
+const BEQUEST_SLOTS: usize = MAX_SLOTS / 4;
+
 impl Coordinator {
     /// `bucket` must be closed and empty.
     pub(super) async fn bequeath_dates(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Error> {
-        let mut table = DateTable::new(MAX_SLOTS);
+        let mut table = DateTable::new(BEQUEST_SLOTS);
         let gather = |reply| {
             if let Reply::DeletedDates(dates) = reply {
                 table.merge(&dates, self.node.env.runtime.wall_ms());
@@ -26,8 +29,8 @@ impl Coordinator {
         };
         let (bucket, name) = (bucket.id, Name::hash(&bucket.name));
         self.ask_every_partition(Op::DeletedDates { bucket, name }, gather).await?;
-        match table.export(None) {
-            dates if dates == DeletedDates::default() => Ok(()),
+        match table.bequest(name) {
+            dates if dates.named.is_empty() => Ok(()),
             dates => self.ask_every_partition(Op::InheritDates(dates), drop).await,
         }
     }

@@ -45,7 +45,7 @@ impl Replica {
         let noted_ms = table.date_s(object, bucket).saturating_mul(1000);
         Ok(Dates {
             own_ms: noted_ms.max(self.store.removed_date_ms(key)),
-            bound_ms: table.others_s().saturating_mul(1000),
+            bound_ms: table.bound_s(bucket, self.node.env.runtime.wall_ms()).saturating_mul(1000),
         })
     }
 
