@@ -41,6 +41,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A removed bucket comes back public, or a recovered one is lost, if a client has taken the name `NAME-recovered-ID`](a-recovered-name-is-taken.md) | fixed |
 | [Restoring a backup erases the buckets that were removed since](a-restore-erases-removed-buckets.md) | fixed |
 | [A restored failed put that cannot be read for a while undoes a conditional write](a-restored-put-that-cannot-be-read-for-a-while.md) | fixed |
+| [A failed put that a member cannot read for a while undoes a conditional write](an-unreadable-failed-put-undoes-a-conditional-write.md) | fixed |
 | [A restored disk ends an upload whose only commit has rotted](a-rotten-commit-ends-an-upload.md) | fixed |
 | [A backup that is taken one node at a time, as the guide said, lacks objects](a-slow-backup-lacks-objects.md) | fixed |
 | [A node of an earlier build joins the cluster, and misreads the map in silence](an-earlier-build-misreads-the-map.md) | fixed |
@@ -58,6 +59,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [A deleted value returns with its bucket, though a member has settled its delete](a-deleted-value-returns-with-its-bucket.md) | fixed |
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |

@@ -86,6 +86,13 @@ A write that was acknowledged or read is named, so it is held to the same rule a
 `a_failed_put_on_two_members_may_be_passed_over_though_the_third_was_harmed` fails under the old rule. A second reader planted a read of the put in the same scene, and the erasure is then caught
 (`a_put_that_the_third_member_lacks_may_not_be_passed_over_once_it_has_been_read`).
 
+## A false report: a failed put that was read later
+
+`cluster` seed 155753722188776. A failed put lay on one member, and an earlier conditional delete, which had failed too, was finished on the other two. The member's seat moved, its successor copied the put, and it dropped its own copy.
+The put then spread from the successor and was read, as a failed put may be. The oracle took that read for proof that the dropped copy had been needed.
+
+If a write has been on no two members at once, only requests that began before the erasure now count. `a_failed_put_that_was_passed_over_and_dropped_may_yet_spread_from_a_new_member` fails under the old rule.
+
 ## A false report: a wrecked drive that rotted again
 
 `cluster` seed 254397402932912. After a rebuild of the registry, disk 6 dropped its copy of an upload's record at 21.69 s, once both members, disks 1 and 4, had verified theirs.

@@ -24,7 +24,7 @@ use cairn_store::{Handle, Key, Pending, Sight, Stat};
 use futures::future::BoxFuture;
 
 use self::leases::Leases;
-pub(crate) use self::loss::Voiding;
+pub(crate) use self::loss::{Unreadable, Voiding};
 use crate::counters::Event;
 use crate::entry::counts;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};

@@ -91,7 +91,7 @@ impl Handler<'_> {
             Reservation::Counter(counter) => (counter, None),
         };
         let reserve = |route: &Route| {
-            if let Some(version) = write.filter(|_| key::is_object(&key)) {
+            if let Some(version) = write {
                 self.replica.unfinished.begin(&key, version, route);
             }
             self.replica.reservations.reserve(&key, counter)

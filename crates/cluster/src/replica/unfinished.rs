@@ -5,6 +5,7 @@
 //!
 //! The table is in memory, so a disk that has just opened or joined a partition cannot tell. It can
 //! once it has *compared* the partition with every peer, and so has whatever was left on them.
+//! What it could not copy because that is damaged is entered here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +36,9 @@ struct Table {
 
 impl UnfinishedWrites {
     pub(super) fn begin(&self, key: &[u8], version: Version, route: &Route) {
+        if !key::is_object(key) {
+            return;
+        }
         let mut table = self.0.lock();
         if table.keys.len() == MAX_KEYS {
             let last = table.keys.values().map(|&(_, epoch)| epoch).max().unwrap_or_default();

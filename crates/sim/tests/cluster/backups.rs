@@ -94,6 +94,29 @@ fn it_stays_removed_if_a_member_was_not_restored() {
     });
 }
 
+/// C has missed a later put, so the partition is in doubt. But it settled the floor without the value.
+#[test]
+fn a_value_that_was_deleted_below_the_floor_does_not_come_back_with_its_bucket() {
+    holds(async |stage| {
+        let (bucket, _, [a, b, _]) = remove_a_bucket(&stage).await?;
+        stage.until_whole().await?;
+        let rounds = [A, C].map(|node| stage.hold_rounds(node));
+        stage.put_without(C).await?;
+        stage.let_reports_pass().await;
+        stage.bring_back(A, a);
+        until("A is old", || stage.map().members_to_refill(PARTITION) == 1).await?;
+        until("A has gone through its keys", || stage.disk(A).leftover.is_empty()).await?;
+        stage.bring_back(B, b);
+        until("both are old", || stage.map().members_to_refill(PARTITION) == 2).await?;
+        drop(rounds);
+        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+        accept_once_nothing_else_is_wrong(&stage).await?;
+        sleep(ms(3000)).await;
+        assert_eq!(holders_of_the_object(&stage, &bucket), 0, "the deleted value is back");
+        Ok(())
+    });
+}
+
 async fn restore_after_a_start_on_blank_drives(stage: Stage, format: bool) -> Played {
     let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
     stage.until_whole().await?;

@@ -7,6 +7,7 @@ use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{Scheduling, sleep};
 use cairn_sim::cluster::machinery::{Hold, Message, Timing, trace};
 use cairn_sim::cluster::{Crash, Layout, Upload, ms, until};
+use cairn_store::Stat;
 
 use crate::answered_writes::{expect_for_good, fail_a_put};
 use crate::regressions::rot_at_a;
@@ -313,6 +314,42 @@ fn a_failed_put_on_one_member_and_a_joining_disk_may_be_passed_over_and_dropped(
         drop((away, rounds));
         until("D has handed over", || stage.disk(D).leftover.is_empty()).await?;
         assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(later)));
+        Ok(())
+    });
+}
+
+/// A put that failed may take effect at any time. The copy that A dropped has no part in that.
+#[test]
+fn a_failed_put_that_was_passed_over_and_dropped_may_yet_spread_from_a_new_member() {
+    holds_uncached(async |stage| {
+        stage.add_newcomer().await?;
+        let (condition, leaver) = (stage.unchanged().await, stage.disk(A).id);
+        let unspread = [B, C].map(|node| stage.hold_rounds(node));
+        // The conditional write has been claimed and has failed, so it need not look for the put.
+        let commits = stage.hold_commits([A, B, C], false);
+        let hasty = stage.client(WRITER).hanging_up_after(ms(300));
+        assert!(hasty.put_if(KEY, 300, condition).await.is_err());
+        stage.restart(WRITER);
+        let lost = stage.hold(READER, [B, C], "Commit");
+        assert!(stage.client(READER).hanging_up_after(ms(300)).put(KEY, 200).await.is_err());
+        stage.restart(READER);
+        let away = stage.isolate(A);
+        sleep(ms(500)).await;
+        stage.fence().await;
+        drop((commits, lost));
+        let (drive, key) = (stage.machine(B).drives().remove(0), stage.store_key(KEY));
+        let is_finished = |it: Stat| it.version.step > 0;
+        until("it is finished", || drive.contents().autopsy().stat(&key).is_some_and(is_finished))
+            .await?;
+        drop(away);
+        stage.order(Operation::Drain(vec![leaver])).await?;
+        let drive = stage.machine(A).drives().remove(0);
+        until("A has dropped it", || drive.contents().autopsy().stat(&key).is_none()).await?;
+        drop(unspread);
+        stage.order(Operation::Scrub).await?;
+        sleep(ms(5000)).await;
+        let found = stage.client(READER).get(KEY).await.expect("all answer");
+        assert!(found.is_some_and(|it| it.size_bytes == 200), "{found:?}");
         Ok(())
     });
 }

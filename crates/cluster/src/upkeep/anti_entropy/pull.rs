@@ -17,6 +17,7 @@ use crate::jobs::{Blocker, Job};
 use crate::key;
 use crate::message::{Answer, Question, Refusal};
 use crate::policy::{Direction, Share};
+use crate::replica::Unreadable;
 use crate::turns::Turns;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
@@ -38,6 +39,8 @@ pub(super) struct PullGroup {
     turns: Turns,
     /// The sources that lack writes of this disk's, and do not know it.
     pub ahead_of: Mutex<BTreeSet<DiskId>>,
+    /// The partitions in which a partial write was passed over.
+    pub passed_over: Mutex<BTreeSet<PartitionId>>,
     /// The sources that have failed a copy and then a probe. Nothing more is copied from them.
     stopped: Mutex<BTreeSet<DiskId>>,
     short_each: usize,
@@ -50,6 +53,7 @@ impl PullGroup {
         Self {
             turns: Turns::default(),
             ahead_of: Mutex::default(),
+            passed_over: Mutex::default(),
             stopped: Mutex::default(),
             short_each: each(SHORT_AT_ONCE),
             long_each: each(LONG_AT_ONCE),
@@ -164,7 +168,12 @@ impl Pull<'_> {
         let _copying = self.job.block(Blocker::Source(self.source));
         tracing::trace!(path = "round-copy", "{key:?} from {}", self.source);
         match replica.copy(key, self.source, Priority::Background).await {
-            Err(Refusal::Damaged) => replica.copy_loss(key, self.source).await,
+            Err(Refusal::Damaged) => {
+                if replica.copy_loss(key, self.source).await? == Unreadable::PartialWrite {
+                    self.group.passed_over.lock().insert(partition);
+                }
+                Ok(())
+            }
             outcome => outcome.inspect(|()| {
                 node.counters.add(Event::CopiedByte, size_bytes);
                 self.job.add_bytes(size_bytes);

@@ -180,7 +180,7 @@ impl Rounds<'_> {
             .ok()?;
         host.guard.vow(map.landmark(map.epoch())).await.ok()?;
 
-        let failures = self.pull(map, &table, &assignments).await;
+        let (failures, passed_over) = self.pull(map, &table, &assignments).await;
         let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));
         self.disk.lacks_room.lock()[self.lane as usize] = no_room;
         if no_room {
@@ -198,7 +198,8 @@ impl Rounds<'_> {
         self.await_the_lost(map, &mut assignments).await;
         self.await_the_opening(map, &mut assignments, present).await;
         self.await_a_majority(map, &mut assignments).await;
-        let unsettled = self.seals_to_leave(map, &assignments).await;
+        // Below the floor, a write that two members have is taken to be on the third too.
+        let unsettled = &self.seals_to_leave(map, &assignments).await | &passed_over;
         let proved = |Assignment { partition, sources }| {
             let grade = self.gain(map, partition, &sources)?;
             let seal = map.partition(partition)?.seal;
@@ -264,14 +265,15 @@ impl Rounds<'_> {
         self.host.with_unfinished_completions(self.disk, map, &due, may_wait).await.unwrap_or(due)
     }
 
-    /// Copies from every source, and says which could not give all that they have of a partition.
+    /// Copies from every source, and says which could not give all that they have of a partition,
+    /// and where a partial write was passed over.
     /// A partition's sources work side by side, so each gives as much of it as it has time for.
     async fn pull(
         &self,
         map: &Map,
         table: &Table,
         assignments: &[Assignment],
-    ) -> BTreeMap<(PartitionId, DiskId), Refusal> {
+    ) -> (BTreeMap<(PartitionId, DiskId), Refusal>, BTreeSet<PartitionId>) {
         let mut by_source = BTreeMap::<_, Vec<_>>::new();
         for assignment in assignments {
             assignment
@@ -301,7 +303,7 @@ impl Rounds<'_> {
         }
         let ahead_of = std::mem::take(&mut *group.ahead_of.lock());
         self.host.offer_partial_writes(self.disk, map, ahead_of).await;
-        failures
+        (failures, std::mem::take(&mut *group.passed_over.lock()))
     }
 
     /// The partitions of this lane that a round with the `present` disks would do some good.
