@@ -50,3 +50,4 @@ read whole, which covers photos. In a longer one we take the file to be last, an
 A copy moves its bytes, and 5 GiB can take longer than a client waits for the head of an answer. S3 answers `200` at once, sends spaces, and puts any
 error in the body. We do that only after 10 s. A missing source or a lost quorum is known well before, so those keep their own status, and a
 client that looks no further than the status is misled only by a long copy that then fails.
+That [lost data](bugs/a-failed-long-copy-looks-like-a-success.md) with some real clients.

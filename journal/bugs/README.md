@@ -54,6 +54,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A rebuild from old folders erases a partition whose members have all been replaced since](members-that-left-after-the-backup.md) | fixed |
 | [A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever](rotten-failed-put-after-a-power-cut.md) | fixed |
 | [In a partition that is in doubt, an acknowledged put that rots is taken for a failed one and deleted](rotten-put-in-a-doubt.md) | fixed |
+| [A rename deletes the only copy when a long copy fails after its early `200`](a-failed-long-copy-looks-like-a-success.md) | fixed |
+| [Behind a proxy that speaks HTTP/1.0, a node that is killed during a long copy seems to acknowledge it](a-cut-long-copy-looks-complete-over-http-1-0.md) | fixed |
 
 ## Wrong answers
 
@@ -90,6 +92,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`accept-survivors` gives up writes that are on attached disks](survivors-accepted-beside-attached-disks.md) | fixed |
 | [A value comes back after its delete, when the floor stops between two epochs](value-returns-after-a-failed-delete.md) | fixed |
 | [`status` says that no disk is up while healthy disks are handing over](wrong-advice-during-a-rebuild.md) | fixed |
+| [A download that is resumed with a date in `If-Range` is a mix of two objects](if-range-with-a-date-mixes-two-objects.md) | fixed |
+| [Some unusual requests are neither honoured nor rightly refused](unusual-requests-are-half-honoured.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 

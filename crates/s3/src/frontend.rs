@@ -13,7 +13,7 @@ use hyper::header::{
     CONNECTION, CONTENT_RANGE, CONTENT_TYPE, EXPECT, HeaderName, HeaderValue, ORIGIN,
 };
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method, Request, StatusCode};
+use hyper::{HeaderMap, Method, Request, StatusCode, Version};
 use s3s::header::X_AMZ_BUCKET_REGION;
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, HttpResponse, S3Error, S3Result};
@@ -189,6 +189,7 @@ impl Frontend {
         {
             Ok(Some(response)) => response,
             Ok(None) => {
+                let may_answer_early = operation.is_copy() && parts.version == Version::HTTP_11;
                 parts.extensions.insert(permit);
                 let (service, request) = (self.service.clone(), Request::from_parts(parts, body));
                 let call = Box::pin(async move {
@@ -196,7 +197,7 @@ impl Frontend {
                         refusal(s3s::s3_error!(InternalError, "cannot write the answer: {error:?}"))
                     })
                 });
-                if operation.is_copy() {
+                if may_answer_early {
                     let (id, pause) = (id.to_owned(), self.operations.config.stall_timeout() / 2);
                     let (failures, connection) = (self.failures.clone(), connection.clone());
                     let late = move |response| late_xml(response, &id, &failures, &connection);
@@ -240,6 +241,7 @@ fn late_xml(
     if !response.status().is_success() {
         let xml = annotate_error(&mut response, request_id);
         failures.report(format_args!("{client} (a long copy: {xml})"));
+        return xml.replace("</Error>", keep_alive::END_OF_LATE_ERROR).into();
     }
     response.body_mut().take_bytes().unwrap_or_default()
 }

@@ -1,8 +1,11 @@
 //! Keeping a client waiting for a long copy.
 //!
 //! Clients give up on an answer that has not begun within about a minute. So, like Amazon's S3, we
-//! then say `200` and send spaces until there is a result, or an `<Error>`, to put after them. S3
-//! clients know to look.
+//! then say `200` and send spaces until there is a result, or an `<Error>`, to put after them.
+//!
+//! A client that takes a failed copy for a success may go on to delete the source. So a late error
+//! has [`END_OF_LATE_ERROR`], and HTTP/1.0, which proxies speak, gets no early answer: it has no
+//! chunks, so a body that a crash cuts short would look complete.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -20,6 +23,11 @@ use crate::text;
 
 /// Nothing may come before it, not even a space.
 const DECLARATION: &[u8] = text::XML_DECLARATION.as_bytes();
+
+/// Some clients, such as those built on Apache Arrow's `object_store`, take a `200` for a failure
+/// only if its body has the word `InternalError`. The others go by the code, which stays true.
+pub const END_OF_LATE_ERROR: &str =
+    "<Note>The status 200 was sent before this error, as with an InternalError.</Note></Error>";
 
 /// The answer that `work` gives, which is never silent for longer than `pause`. If its head has
 /// gone ahead, `late` gives the XML to follow it.

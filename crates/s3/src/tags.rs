@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use hyper::HeaderMap;
+use percent_encoding::percent_decode;
 use s3s::dto::Tag;
 use s3s::header::X_AMZ_TAGGING;
 use s3s::{S3Result, s3_error};
@@ -23,8 +24,13 @@ pub struct Tags(BTreeMap<String, String>);
 impl Tags {
     /// Those in `x-amz-tagging`, where they are written like a query.
     pub fn in_headers(headers: &HeaderMap) -> S3Result<Self> {
-        let values = headers.get_all(X_AMZ_TAGGING).into_iter();
-        Self::new(values.flat_map(|value| form_urlencoded::parse(value.as_bytes()).into_owned()))
+        let values = headers.get_all(X_AMZ_TAGGING);
+        if values.iter().any(|value| percent_decode(value.as_bytes()).decode_utf8().is_err()) {
+            return Err(s3_error!(InvalidTag, "write x-amz-tagging in UTF-8"));
+        }
+        Self::new(
+            values.iter().flat_map(|value| form_urlencoded::parse(value.as_bytes()).into_owned()),
+        )
     }
 
     /// Those that came in XML.
@@ -39,12 +45,13 @@ impl Tags {
             if key.is_empty() || key.starts_with("aws:") || !is_allowed(&key, MAX_KEY_UNITS) {
                 return Err(s3_error!(
                     InvalidTag,
-                    "a tag's key has 1 to {MAX_KEY_UNITS} characters, and does not start with aws:"
+                    "a tag's key has 1 to {MAX_KEY_UNITS} printable characters, and does not start \
+                     with aws:"
                 ));
             } else if !is_allowed(&value, MAX_VALUE_UNITS) {
                 return Err(s3_error!(
                     InvalidTag,
-                    "a tag's value has up to {MAX_VALUE_UNITS} characters"
+                    "a tag's value has up to {MAX_VALUE_UNITS} printable characters"
                 ));
             } else if tags.insert(key, value).is_some() {
                 return Err(s3_error!(InvalidTag, "two tags have the same key"));
@@ -69,7 +76,8 @@ impl Tags {
     }
 }
 
-/// XML could not carry a control character back.
+/// XML could not carry a control character back, nor U+FFFE or U+FFFF.
 fn is_allowed(text: &str, max_units: usize) -> bool {
-    text.encode_utf16().count() <= max_units && !text.contains(char::is_control)
+    let is_unprintable = |it: char| it.is_control() || matches!(it, '\u{fffe}' | '\u{ffff}');
+    text.encode_utf16().count() <= max_units && !text.contains(is_unprintable)
 }

@@ -4,12 +4,13 @@ import contextlib
 import http.client
 import os
 import signal
+import socket
 import time
 from pathlib import Path
 from xml.etree import ElementTree
 
-from support import CLUSTER, BucketTest, client_without_retries, etag
-from wire import Signed
+from support import CLUSTER, MIB, BucketTest, client_without_retries, etag
+from wire import Answer, Signed
 
 
 @contextlib.contextmanager
@@ -49,3 +50,32 @@ class LongCopy(BucketTest):
             self.assert_fails(
                 "ServiceUnavailable", copy, **self.at("copy"), CopySource=self.at("source")
             )
+
+    def copy_request(self):
+        self.put("source")
+        source = {"x-amz-copy-source": f"{self.bucket}/source"}
+        return Signed("PUT", f"/{self.bucket}/copy", headers=source)
+
+    def test_a_late_error_has_the_word_that_some_clients_look_for(self):
+        copy = self.copy_request()
+        with without_a_quorum(), copy.begin() as connection:
+            answer = Answer(connection, "PUT")
+        self.assertEqual(answer.status, 200)
+        self.assertEqual(ElementTree.fromstring(answer.body).findtext("Code"), "ServiceUnavailable")
+        self.assertIn(b"InternalError", answer.body)
+
+    def test_http_1_0_gets_no_early_answer(self):
+        copy = self.copy_request()
+        with without_a_quorum(), socket.create_connection(copy.address, timeout=120) as connection:
+            connection.sendall(copy.head().replace(b"HTTP/1.1", b"HTTP/1.0"))
+            self.assertEqual(Answer(connection, "PUT").outcome, (503, "ServiceUnavailable"))
+
+
+class NoRoomForACopy(BucketTest):
+    def test_a_failed_condition_is_found_before_the_lack_of_room(self):
+        self.put("source", bytes(130 * MIB))
+        self.put("taken")
+        copy, source = client_without_retries().copy_object, {"CopySource": self.at("source")}
+        self.assert_fails("PreconditionFailed", copy, **self.at("taken"), **source, IfNoneMatch="*")
+        self.assert_fails("NoSuchKey", copy, **self.at("free"), **source, IfMatch="*")
+        self.assert_fails("InsufficientStorage", copy, **self.at("free"), **source, IfNoneMatch="*")

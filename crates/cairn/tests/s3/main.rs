@@ -95,10 +95,17 @@ fn a_client_hears_from_a_long_copy_before_it_ends() {
     for test in [
         "its_answer_begins_early_and_ends_with_the_result",
         "a_client_notices_that_it_failed_after_all",
+        "a_late_error_has_the_word_that_some_clients_look_for",
+        "http_1_0_gets_no_early_answer",
     ] {
         let cluster = cluster(&["--set", "s3.stall_timeout_s=4"]);
         run(&format!("long_copy.LongCopy.test_{test}"), &cluster);
     }
+}
+
+#[test]
+fn a_copy_whose_condition_fails_moves_no_bytes() {
+    run("long_copy.NoRoomForACopy", &cluster(&["--disks", "1", "--disk-size", "256MiB"]));
 }
 
 #[test]
@@ -156,6 +163,11 @@ fn s3s_e2e_passes_but_for_session_tokens() {
 #[test]
 fn bad_input_is_refused_and_the_earlier_value_stays() {
     run("bad_input", &cluster(&[]));
+}
+
+#[test]
+fn an_unusual_request_is_honoured_or_refused() {
+    run("unusual", &cluster(&[]));
 }
 
 #[test]

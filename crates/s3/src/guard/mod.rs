@@ -12,6 +12,7 @@ mod presigned;
 mod query;
 mod sigv2;
 mod sigv4;
+mod xml;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -333,7 +334,7 @@ impl Guard {
                 let memory = Charge::new(connection);
                 let xml =
                     Payload::of_request(body, verifier, memory, stall_timeout).collect().await?;
-                refuse_cdata(&xml)?;
+                xml::check(&xml)?;
                 headers.remove(X_AMZ_DECODED_CONTENT_LENGTH);
                 Ok((xml.into(), None))
             }
@@ -347,14 +348,6 @@ fn source_in(headers: &HeaderMap) -> S3Result<Box<str>> {
         Some(Ok(CopySource::Bucket { bucket, .. })) => Ok(bucket),
         Some(Ok(_)) => Err(s3_error!(NotImplemented, "access points are not implemented")),
         _ => Err(s3_error!(InvalidArgument, "write x-amz-copy-source like bucket/key")),
-    }
-}
-
-/// `s3s` skips these, and so would delete `a` for the key `a<![CDATA[b]]>`.
-fn refuse_cdata(xml: &[u8]) -> S3Result<()> {
-    match memchr::memmem::find(xml, b"<![CDATA[") {
-        Some(_) => Err(s3_error!(NotImplemented, "CDATA is not implemented; escape instead")),
-        None => Ok(()),
     }
 }
 

@@ -231,13 +231,13 @@ fn into_headers(fields: Fields) -> S3Result<HeaderMap> {
             }
             _ => continue,
         };
-        headers.insert(name, value.try_into().map_err(|_| invalid())?);
+        headers.insert(name, value.into_bytes().try_into().map_err(|_| invalid())?);
     }
     Ok(headers)
 }
 
 fn tags_in(xml: &str) -> S3Result<Tags> {
-    super::refuse_cdata(xml.as_bytes())?;
+    super::xml::check(xml.as_bytes())?;
     let tagging = Tagging::deserialize(&mut Deserializer::new(xml.as_bytes()));
     Tags::from_set(tagging.map_err(|_| s3_error!(MalformedXML, "the tags are malformed"))?.tag_set)
 }

@@ -56,7 +56,8 @@ impl Query {
                 || ["content-md5", "content-type"].contains(&name.as_str())
         };
         for (name, value) in self.parameters.extract_if(.., is_header) {
-            let (Ok(name), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value))
+            let (Ok(name), Ok(value)) =
+                (HeaderName::try_from(name), HeaderValue::from_bytes(value.as_bytes()))
             else {
                 return Err(s3_error!(InvalidArgument, "a header in the query is malformed"));
             };

@@ -122,9 +122,9 @@ impl Operations {
                 Err(Error::NoSuchKey) => return Ok(None),
                 outcome => outcome.or_s3_error()?,
             };
-        let record = ObjectRecord::decode(&object.metadata)?;
-        let is_it =
-            record.upload == Some(upload.id.0) && object.info.attributes.etag == manifest.etag();
+        let (record, annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
+        let is_it = record.upload == Some(upload.id.0)
+            && manifest.describes(&object.info, record.checksum.as_ref(), annex.layout);
         Ok(is_it.then_some((object.info, record.checksum)))
     }
 }
@@ -172,6 +172,19 @@ impl Manifest {
             (None, None) => self.algorithm.map(|it| Scheme::new(it, coverage)).transpose(),
             _ => Ok(begun),
         }
+    }
+
+    /// Whether it agrees with all that a finished object remembers of its upload.
+    fn describes(&self, object: &ObjectInfo, checksum: Option<&Checksum>, layout: Layout) -> bool {
+        let confirms = |claimed| checksum.is_some_and(|actual| actual.confirms(claimed));
+        let mut parts =
+            layout.parts(object.attributes.parts).into_iter().flatten().zip(&self.parts);
+        object.attributes.etag == self.etag()
+            && self.size_bytes.is_none_or(|claimed| claimed == object.size_bytes as i64)
+            && self.checksum.as_ref().is_none_or(confirms)
+            && parts.all(|(part, listed)| {
+                part.checksum.is_none_or(|it| listed.checksums.iter().all(|sum| it.confirms(sum)))
+            })
     }
 
     /// Holds all that the client said against what is stored, and returns the object's checksum.

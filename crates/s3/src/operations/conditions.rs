@@ -64,12 +64,10 @@ impl Conditions {
 }
 
 /// Whether `If-Range` lets the range stand: a client that resumes a download must not be handed
-/// the rest of another object.
+/// the rest of another object. Only its ETag shows that, since two writes can share a date.
 pub fn range_stands(headers: &HeaderMap, object: &Attributes) -> bool {
-    text::header(headers, header::IF_RANGE).is_none_or(|value| match text::date(value) {
-        Some(date) => date == text::whole_seconds(object.modified_ms),
-        None => lists(value, object, |tag| tag),
-    })
+    text::header(headers, header::IF_RANGE)
+        .is_none_or(|tag| tag.trim_matches('"') == text::etag(object).value())
 }
 
 /// Whether a list of ETags has the object's, or `*`.

@@ -86,8 +86,26 @@ impl Operations {
             self.open_source(request, key, ByteRange::ALL, copy.tags.is_none()).await?;
         let described = copy.describe(&object.metadata, tags)?;
         let mut payload = self.bytes_to_copy(copy, object, charge)?;
+        if condition.is_some() {
+            self.refuse_if_unmet(copy).await?;
+        }
         let put = self.begin_put(permit, &copy.request.input.key, &payload)?;
         self.store_object(permit, put, &mut payload, described, condition.as_deref()).await
+    }
+
+    /// Judges the condition before any bytes move, while a refusal can still have its own status.
+    /// The commit judges it again, and also decides what this read could not.
+    async fn refuse_if_unmet(&self, copy: &CopyRequest<'_>) -> S3Result<()> {
+        let (bucket, key) = (permit(&copy.request.extensions).bucket(), &copy.request.input.key);
+        let target = match self.coordinator.get(bucket, key, ByteRange::Nothing.into()).await {
+            Ok(object) => Some(object.info),
+            Err(Error::NoSuchKey) => None,
+            Err(_) => return Ok(()),
+        };
+        match copy.precondition.holds(target.as_ref()) {
+            true => Ok(()),
+            false => Err(from_cluster(Error::ConditionFailed { exists: target.is_some() })),
+        }
     }
 
     /// It may replace only the object that it read, or it would undo a write that came between. What

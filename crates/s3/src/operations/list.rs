@@ -214,7 +214,9 @@ impl Operations {
         let bucket = permit(&request.extensions).bucket();
         let listing =
             self.coordinator.list_uploads(bucket, &page.query, after_id).await.or_s3_error()?;
-        let uploads = listing.entries.iter().map(|(key, id)| MultipartUpload {
+        // A zero follows the name in an upload's stored key, and can match one in the prefix.
+        let entries = listing.entries.iter().filter(|(key, _)| key.starts_with(&page.query.prefix));
+        let uploads = entries.map(|(key, id)| MultipartUpload {
             key: page.write(key),
             upload_id: Some(id.to_string()),
             initiated: Some(text::timestamp(id.created_ms())),

@@ -296,7 +296,7 @@ fn override_from(uri: &Uri, headers: &mut HeaderMap) -> S3Result<()> {
         if let Some(name) = STANDARD_HEADERS.into_iter().find(|name| wanted == Some(name.as_str()))
         {
             let invalid = |_| s3_error!(InvalidArgument, "{parameter} has a control character");
-            headers.insert(name, HeaderValue::try_from(&*value).map_err(invalid)?);
+            headers.insert(name, HeaderValue::from_bytes(value.as_bytes()).map_err(invalid)?);
         }
     }
     Ok(())
