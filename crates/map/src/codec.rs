@@ -5,11 +5,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::format_7::OldMap;
-use crate::{Change, Epoch, Map};
+use crate::{Change, Epoch, Map, registry};
 
 /// The first byte of every encoding.
 const FORMAT: u8 = 9;
-/// Still read. Its changes are the same, and its maps end before two collections and a trail.
+/// Still read. Its changes are the same, and its maps end before three collections and a trail.
 const SHORTER_FORMAT: u8 = 8;
 /// Still read, by [`crate::format_7`].
 const OLD_FORMAT: u8 = 7;
@@ -41,7 +41,7 @@ impl Map {
         match snapshot.first() {
             Some(&OLD_FORMAT) => decode::<OldMap>(OLD_FORMAT, snapshot).map(Self::from),
             Some(&SHORTER_FORMAT) => {
-                let mut map: Self = decode(SHORTER_FORMAT, &[snapshot, &[0; 4]].concat())?;
+                let mut map: Self = decode(SHORTER_FORMAT, &[snapshot, &[0; 5]].concat())?;
                 // It does not say which removals came after its rebuild.
                 if map.rebuilt_at > Epoch(0) {
                     map.unsure_removals = map.removed_buckets.clone();
@@ -56,6 +56,10 @@ impl Map {
     /// read or does not apply.
     #[must_use]
     pub fn follow(&mut self, delta: &[u8]) -> bool {
+        if let Some(skipped) = registry::skipped_by(delta) {
+            self.leap(skipped);
+            return true;
+        }
         self.follows_format_7 = delta.first() == Some(&OLD_FORMAT);
         let format = match delta.first() {
             Some(&earlier @ (OLD_FORMAT | SHORTER_FORMAT)) => earlier,
@@ -76,9 +80,9 @@ impl Change {
         encode(&changes, 0)
     }
 
-    /// From a delta.
+    /// From a delta. A leap has none.
     pub fn decode(delta: &[u8]) -> Result<Vec<Self>, Undecodable> {
-        decode(FORMAT, delta)
+        registry::skipped_by(delta).map_or_else(|| decode(FORMAT, delta), |_| Ok(Vec::new()))
     }
 }
 

@@ -12,9 +12,16 @@ impl Map {
         self.floor_rose_at
     }
 
-    /// Whether a floor that rose in that epoch did so in a history which a rebuild has given up.
+    /// Whether a floor that rose in that epoch did so in a history which has been given up.
     pub fn lacks_floor(&self, rose_at: Epoch) -> bool {
         self.without_floors.iter().any(|span| span.contains(&rose_at))
+    }
+
+    /// Another history may have raised one since the last that this map knows of.
+    pub(crate) fn forget_floors_before(&mut self, now: Epoch) {
+        let since = Epoch(self.floor_rose_at.0 + 1);
+        self.without_floors.pop_if(|span| span.start == since);
+        self.without_floors.push(since..now);
     }
 
     pub(crate) fn recall_floor(&mut self, rose_at: Epoch) -> Result<(), Refusal> {

@@ -20,10 +20,10 @@ pub struct Landmark {
     digest: Option<[u8; 4]>,
 }
 
-/// The digests of the latest epochs.
+/// The digests of the latest epochs, each under its [step](crate::leaps::Leaps::step).
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Trail {
-    first: Epoch,
+    first: u64,
     digests: Vector<[u8; 4]>,
 }
 
@@ -32,35 +32,36 @@ fn shorten(digest: u64) -> [u8; 4] {
 }
 
 impl Trail {
-    pub fn push(&mut self, epoch: Epoch, digest: u64) {
+    pub fn push(&mut self, step: u64, digest: u64) {
         let Self { first, digests } = self;
-        match epoch.0.checked_sub(first.0 + digests.len() as u64) {
+        match step.checked_sub(*first + digests.len() as u64) {
             None => return,
             Some(0) => {}
-            Some(_) => (*first, *digests) = (epoch, Vector::new()),
+            Some(_) => (*first, *digests) = (step, Vector::new()),
         }
         digests.push_back(shorten(digest));
         if digests.len() > TRAIL_EPOCHS {
             digests.pop_front();
-            first.0 += 1;
+            *first += 1;
         }
     }
 
-    pub fn landmark(&self, epoch: Epoch) -> Landmark {
-        let at = epoch.0.checked_sub(self.first.0);
-        Landmark { epoch, digest: at.and_then(|at| self.digests.get(at as usize)).copied() }
+    fn digest(&self, step: u64) -> Option<[u8; 4]> {
+        self.digests.get(step.checked_sub(self.first)? as usize).copied()
     }
 
-    /// Whether both trails reach `epoch`, and show the same history up to it.
-    pub fn shares(&self, other: &Self, epoch: Epoch) -> bool {
-        let ours = self.landmark(epoch);
-        ours.digest.is_some() && ours == other.landmark(epoch)
+    pub fn landmark(&self, epoch: Epoch, step: u64) -> Landmark {
+        Landmark { epoch, digest: self.digest(step) }
     }
 
-    /// False if the digests show that `landmark` is of another history.
-    pub fn agrees_with(&self, landmark: Landmark) -> bool {
-        let digests = self.landmark(landmark.epoch).digest.zip(landmark.digest);
-        digests.is_none_or(|(ours, theirs)| ours == theirs)
+    /// Whether both trails reach `step`, and show the same history up to it.
+    pub fn shares(&self, other: &Self, step: u64) -> bool {
+        self.digest(step).is_some_and(|ours| other.digest(step) == Some(ours))
+    }
+
+    /// False if the digests show that `landmark`, which would be at `step`, is of another history.
+    pub fn agrees_with(&self, landmark: Landmark, step: u64) -> bool {
+        self.digest(step).zip(landmark.digest).is_none_or(|(ours, theirs)| ours == theirs)
     }
 }
 

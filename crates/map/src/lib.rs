@@ -20,6 +20,7 @@ mod forgotten_floors;
 mod format_7;
 mod history;
 mod ids;
+mod leaps;
 mod map;
 mod members;
 mod pages;

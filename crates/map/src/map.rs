@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk_table::DiskTable;
 use crate::history::{Landmark, TRAIL_EPOCHS, Trail};
+use crate::leaps::Leaps;
 use crate::partition_table::PartitionTable;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
@@ -64,7 +65,7 @@ pub struct Map {
     pub(crate) withdrawals: OrdMap<Privilege, u64>,
     pub(crate) catalog_changed_at: Epoch,
     pub(crate) floor_rose_at: Epoch,
-    /// For each rebuild, the epochs since the last rise of a floor that its copy knew of.
+    /// For each rebuild or leap, the epochs since the last rise of a floor that the map knew of.
     pub(crate) without_floors: Vec<Range<Epoch>>,
     /// Those of the removed buckets that another history may have written to.
     pub(crate) unsure_removals: OrdSet<BucketId>,
@@ -72,6 +73,7 @@ pub struct Map {
     pub(crate) creations: OrdMap<String, u64>,
     /// During a roll call, the trail of the copy that this map was rebuilt from.
     pub(crate) copys_trail: Trail,
+    pub(crate) leaps: Leaps,
 }
 
 impl Map {
@@ -111,6 +113,7 @@ impl Map {
             unsure_removals: OrdSet::new(),
             creations: OrdMap::new(),
             copys_trail: Trail::default(),
+            leaps: Leaps::default(),
         }
     }
 
@@ -296,28 +299,34 @@ impl Map {
 
     /// Notes the digest of the registry's log at this map's epoch.
     pub fn leave_trail(&mut self, digest: u64) {
-        self.trail.push(self.epoch, digest);
+        self.trail.push(self.leaps.step(self.epoch), digest);
     }
 
     /// `epoch`, as this map's history had it.
     pub fn landmark(&self, epoch: Epoch) -> Landmark {
-        self.trail.landmark(epoch)
+        self.trail.landmark(epoch, self.leaps.step(epoch))
     }
 
     /// Whether `epoch` is so long ago that this map cannot tell another history's from its own. The
     /// epochs before a rebuild do not count, as that stands in for all their histories.
     pub fn has_outrun(&self, epoch: Epoch) -> bool {
-        self.rebuilt_at <= epoch && self.epoch.0.saturating_sub(epoch.0) >= TRAIL_EPOCHS as u64
+        self.rebuilt_at <= epoch && self.steps_since(epoch) >= TRAIL_EPOCHS as u64
     }
 
     /// Whether this map is halfway to [outrunning](Self::has_outrun) `epoch`, or its last rebuild if
     /// that is later.
     pub fn is_outrunning(&self, epoch: Epoch) -> bool {
-        self.epoch.0.saturating_sub(epoch.max(self.rebuilt_at).0) >= TRAIL_EPOCHS as u64 / 2
+        self.steps_since(epoch.max(self.rebuilt_at)) >= TRAIL_EPOCHS as u64 / 2
+    }
+
+    fn steps_since(&self, epoch: Epoch) -> u64 {
+        self.leaps.step(self.epoch).saturating_sub(self.leaps.step(epoch))
     }
 
     /// Whether this map has reached `landmark`, and by no other way.
     pub fn has_passed(&self, landmark: Landmark) -> bool {
-        self.epoch >= landmark.epoch && self.trail.agrees_with(landmark)
+        self.epoch >= landmark.epoch
+            && !self.leaps.have_skipped(landmark.epoch)
+            && self.trail.agrees_with(landmark, self.leaps.step(landmark.epoch))
     }
 }

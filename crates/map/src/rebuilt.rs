@@ -5,8 +5,11 @@ use std::sync::Arc;
 
 use crate::{Bucket, Change, Disk, DiskId, Epoch, Map, Partition, PartitionId};
 
-/// More epochs than any copy can lag by. Disks may hold versions from all of those.
-const EPOCH_MARGIN: u64 = 1 << 24;
+/// More epochs than any copy can lag by, [leaps](crate::leaps) included. Disks may hold versions from
+/// all of those.
+pub(crate) const EPOCH_MARGIN: u64 = 1 << 44;
+/// That of earlier releases, which made no leaps.
+const EARLIER_EPOCH_MARGIN: u64 = 1 << 24;
 /// Likewise for ids, which must never be used twice.
 const ID_MARGIN: u32 = 1 << 12;
 
@@ -24,7 +27,8 @@ impl Map {
         map.catalog_changed_at = now;
         map.copys_trail = self.trail.clone();
         map.unsure_removals = self.removed_buckets.clone();
-        map.without_floors.push(Epoch(self.floor_rose_at.0 + 1)..now);
+        map.leaps = Default::default();
+        map.forget_floors_before(now);
         let renewed = self.partitions().map(|(_, mut partition)| {
             partition.reseated(now);
             // Members may have dropped tombstones since, under a floor that is forgotten.
@@ -128,7 +132,7 @@ impl Map {
             None => member <= saved.last_disk,
         };
         then.seat_of(member).is_none()
-            && (is_seen_leaving || !self.copys_trail.shares(&saved.trail, ratified))
+            && (is_seen_leaving || !self.copys_trail.shares(&saved.trail, saved.leaps.step(ratified)))
     }
 
     /// Whether a rebuild passed over this id, which the map lacks. If not, its disk was removed.
@@ -158,7 +162,9 @@ impl Map {
     /// Whether it was rebuilt so far beyond `epoch` that it stands in for every history which led
     /// there. Two rebuilds from the same copies are not that far apart.
     pub fn is_rebuilt_beyond(&self, epoch: Epoch) -> bool {
-        self.rebuilt_at.0.saturating_sub(epoch.0) > EPOCH_MARGIN / 2
+        let is_earlier = self.rebuilt_at.0 < EPOCH_MARGIN;
+        let margin = if is_earlier { EARLIER_EPOCH_MARGIN } else { EPOCH_MARGIN };
+        self.rebuilt_at.0.saturating_sub(epoch.0) > margin / 2
     }
 }
 

@@ -27,6 +27,7 @@ pub async fn check(mut empty: impl AsyncFnMut(&str) -> Clients) {
         a_reader_gets_all_after_its_position,
         rivals_for_an_epoch_have_one_winner,
         a_position_from_another_history_is_noticed,
+        a_leap_skips_epochs_and_a_position_among_them_is_noticed,
         compaction_spares_readers_who_are_a_little_behind,
         snapshots_and_deltas_may_be_large,
         a_watcher_sees_every_change_in_order,
@@ -123,6 +124,26 @@ async fn a_position_from_another_history_is_noticed([a, b]: Clients) {
         assert_eq!(b.compact(snapshot(stranger)).await, Err(Error::Diverged(head)));
         assert_eq!(b.append(stranger, "x".into()).await, Err(Error::Conflict));
     }
+}
+
+async fn a_leap_skips_epochs_and_a_position_among_them_is_noticed([a, b]: Clients) {
+    let (start, delta) = (founded(&*a).await, cairn_map::registry::leap(1 << 40));
+    let leap = async { a.append(start, delta.clone()).await.unwrap() };
+    let (watched, position) = futures::join!(b.watch(start), leap);
+    assert_eq!(position.epoch.0, start.epoch.0 + (1 << 40) + 1);
+    let mut entries = vec![Entry { position, delta }];
+    assert_eq!(watched, tail(None, &entries));
+    entries.extend(append_many(&*a, position, 3).await);
+    assert_eq!(b.read(Some(start)).await, tail(None, &entries));
+    let skipped = start.after(b"a change that a restore undid");
+    assert_eq!(b.read(Some(skipped)).await, Err(Error::Diverged(entries[3].position)));
+
+    let [first, second] = [0, 2].map(|index| snapshot(entries[index].position));
+    a.compact(first.clone()).await.unwrap();
+    assert_eq!(b.read(None).await, tail(Some(first), &entries[1..]));
+    a.compact(second.clone()).await.unwrap();
+    assert_eq!(b.read(Some(position)).await, tail(None, &entries[1..]));
+    assert_eq!(b.read(Some(start)).await, tail(Some(second), &entries[3..]));
 }
 
 async fn compaction_spares_readers_who_are_a_little_behind([a, b]: Clients) {

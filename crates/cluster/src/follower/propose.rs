@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cairn_map::registry::{Entry, Error};
+use cairn_map::registry::{self, Entry, Error};
 use cairn_map::{Change, Map, Refusal};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
@@ -121,6 +121,23 @@ impl Follower {
     ) -> Result<Result<(), Refusal>, Error> {
         debug_assert!(!changes.iter().any(Change::keeps), "a condition cannot be relayed");
         Ok(all_are_so(&self.enqueue(changes, Some(Box::new(condition))).await?))
+    }
+
+    /// Has the map [leap](Map::leap_at), in a delta of its own.
+    pub async fn leap(&self, wall_ms: u64) -> Result<(), Error> {
+        loop {
+            let (head, map) = self.head();
+            let delta = registry::leap(map.leap_at(wall_ms));
+            match self.env.registry.append(head, delta.clone()).await {
+                Ok(position) => {
+                    tracing::info!(path = "leap", "the map has leapt to {}", position.epoch);
+                    self.absorb(vec![Entry { position, delta }]);
+                    return Ok(());
+                }
+                Err(Error::Conflict | Error::Diverged(_)) => self.refresh().await.map(drop)?,
+                Err(error) => return Err(error),
+            }
+        }
     }
 
     async fn enqueue(

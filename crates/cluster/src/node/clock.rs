@@ -80,6 +80,11 @@ impl Node {
         ClusterTime::of(&readings).ok_or(Error::Unavailable)
     }
 
+    /// The later of those, or this node's own clock if it is alone.
+    pub(crate) async fn time_of_day_ms(self: &Arc<Self>) -> u64 {
+        self.cluster_time().await.map_or_else(|_| self.env.runtime.wall_ms(), |it| it.latest_ms)
+    }
+
     /// The other nodes from a random one on, with those that have a disk in service first.
     fn timekeepers(&self) -> Vec<NodeId> {
         let map = self.map();

@@ -44,6 +44,7 @@ impl RestoreGuard {
 
     async fn try_refound(&self, roster: &Roster) -> Result<(), OperationError> {
         let (env, registry) = (&self.node.env, &self.node.env.registry);
+        let wall_ms = self.node.time_of_day_ms().await;
         // Read first: if somebody else rebuilds it meanwhile, the swap fails.
         let replacing = match registry.read(None).await {
             Ok(tail) if self.node.follower.is_of_another_cluster(&tail) => {
@@ -58,8 +59,10 @@ impl RestoreGuard {
         if best != self.node.id {
             return self.ask_to_refound(best, roster.clone()).await;
         }
+        let latest = replacing.map_or(latest, |head| head.epoch.max(latest));
+        // A lost history may have been rebuilt from the same copies, but earlier.
+        let beyond = latest.max(latest.at_time(wall_ms));
         let map = self.node.map();
-        let beyond = replacing.map_or(latest, |head| head.epoch.max(latest));
         let rebuilt = map.rebuilt(beyond).with_roll_call(&roster.without, &roster.with);
         registry.found(replacing, founding(env, &rebuilt)).await?;
         tracing::warn!(path = "registry-rebuilt", "rebuilt the registry from {}", map.epoch());

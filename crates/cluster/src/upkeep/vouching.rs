@@ -6,6 +6,9 @@
 //! but opens, loses and formats none, and ratifies nothing. The controller *vouches* for the registry's
 //! run once it has heard every node.
 //!
+//! Even then a disk may be out of sight that has writes of a lost history. So the map first *leaps*
+//! beyond their epochs, and they cannot undo what is written next.
+//!
 //! A node that kept running has forgotten nothing, and goes on as ever.
 
 use std::collections::BTreeMap;
@@ -134,15 +137,23 @@ impl Host {
             return Ok(());
         }
         // To agree is not to have every write: one that all members flushed has changed no map.
-        let waited = |disk: &&Disk| trusts.get(&disk.node) != Some(&Trust::Believed(run));
+        let kept_running = |node| trusts.get(&node) == Some(&Trust::Believed(run));
+        let waited = |disk: &&Disk| !kept_running(disk.node);
         let disks = map.disks().filter(|disk| has_opened(disk) && !disk.is_lost()).filter(waited);
         let marks = disks.map(|it| Change::MarkUnvouched { disk: it.id, opened_at: it.opened_at });
         let verdicts = self.follower().propose_each(marks.collect()).await?;
         if verdicts.iter().all(|it| matches!(it, Ok(()) | Err(Refusal::AlreadySo))) {
+            if !map.node_ids().all(kept_running) {
+                self.leap().await?;
+            }
             self.node.env.registry.vouch(run).await?;
             tracing::info!(path = "vouched", "every node agrees with the restarted registry");
         }
         Ok(())
+    }
+
+    async fn leap(&self) -> Result<(), Error> {
+        self.follower().leap(self.node.time_of_day_ms().await).await
     }
 
     async fn trusts(&self) -> Result<BTreeMap<NodeId, Trust>, Error> {
@@ -173,6 +184,9 @@ impl Host {
         let run = self.node.env.registry.check_run().await?;
         let nodes = self.follower().refresh().await?.node_ids().collect();
         self.probe_all(nodes).await?.ok_or(OperationError::RegistryIsRestored)?;
+        if !run.is_vouched {
+            self.leap().await?;
+        }
         self.node.env.registry.vouch(run.id).await?;
         let map = self.follower().refresh().await?;
         let marked = map.disks().filter(|disk| !disk.unvouched.is_empty());

@@ -21,7 +21,7 @@ pub const WATCH_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Position {
     /// Drawn at random whenever a log is founded.
     pub lineage: u64,
-    /// One more with each delta.
+    /// One more with each delta, but for a [`leap`].
     pub epoch: Epoch,
     /// Chained through every delta since the founding.
     pub digest: u64,
@@ -36,8 +36,22 @@ impl Position {
     /// Where appending `delta` leads.
     pub fn after(self, delta: &[u8]) -> Self {
         let digest = xxhash_rust::xxh3::xxh3_64_with_seed(delta, self.digest);
-        Self { lineage: self.lineage, epoch: Epoch(self.epoch.0 + 1), digest }
+        let epoch = Epoch(self.epoch.0 + skipped_by(delta).unwrap_or(0) + 1);
+        Self { lineage: self.lineage, epoch, digest }
     }
+}
+
+/// No other delta starts like this.
+const LEAP: &[u8] = b"leap";
+
+/// The delta that skips so many epochs. It is the only one that a registry looks into.
+pub fn leap(skipped: u64) -> Bytes {
+    [LEAP, &skipped.to_le_bytes()].concat().into()
+}
+
+/// How many epochs `delta` skips, if it is a [`leap`].
+pub fn skipped_by(delta: &[u8]) -> Option<u64> {
+    delta.strip_prefix(LEAP)?.try_into().ok().map(u64::from_le_bytes)
 }
 
 /// A whole map, encoded. It may be of any size.

@@ -48,10 +48,10 @@ impl Log {
         if position.lineage != self.base.lineage {
             return Err(diverged);
         }
-        let Some(count) = position.epoch.0.checked_sub(self.base.epoch.0) else {
+        if position.epoch < self.base.epoch {
             return Ok(None);
-        };
-        let count = count as usize;
+        }
+        let count = self.entries_up_to(position);
         let ours = match count.checked_sub(1) {
             None => Some(self.base),
             Some(last) => self.entries.get(last).map(|entry| entry.position),
@@ -60,7 +60,11 @@ impl Log {
     }
 
     fn entries_in_snapshot(&self) -> usize {
-        (self.snapshot.position.epoch.0 - self.base.epoch.0) as usize
+        self.entries_up_to(self.snapshot.position)
+    }
+
+    fn entries_up_to(&self, position: Position) -> usize {
+        self.entries.partition_point(|entry| entry.position.epoch <= position.epoch)
     }
 }
 

@@ -1,5 +1,7 @@
 //! The registry goes down together with nodes, and nothing shows whether they were restored.
 
+use std::cell::Cell;
+
 use cairn_bench::history::Condition;
 use cairn_cluster::{Operation, OperationError};
 use cairn_disk::{Faults, Image};
@@ -16,6 +18,7 @@ use crate::stage::*;
 const FOUNDERS: [NodeId; 5] = [A, B, C, WRITER, READER];
 
 /// The registry, every folder and some drives, at one moment.
+#[derive(Clone)]
 struct Backup {
     registry: State,
     folders: Vec<Files>,
@@ -174,14 +177,12 @@ async fn outlive_a_lost_history(
 }
 
 #[test]
-#[should_panic(expected = "all say: a write of the lost history has replaced a later put")]
-fn known_issue_a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_a_put() {
+fn a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_no_put() {
     holds_uncached(async |stage| outlive_a_lost_history(stage, false, false).await);
 }
 
 #[test]
-#[should_panic(expected = "all say: a write of the lost history has replaced a later put")]
-fn known_issue_a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_a_conditional_put()
+fn a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_no_conditional_put()
 {
     holds_uncached(async |stage| outlive_a_lost_history(stage, true, false).await);
 }
@@ -193,6 +194,191 @@ fn a_lost_history_undoes_no_put_if_the_registry_is_rebuilt_before_its_disk_is_de
             outlive_a_lost_history(stage, is_conditional, true).await
         });
     }
+}
+
+/// How an operator has B and C serve without A.
+#[derive(Clone, Copy, PartialEq)]
+enum Word {
+    DeclareLost,
+    Trust,
+    Rebuild,
+}
+
+async fn go_on_without_a(stage: &Stage, word: Word) -> Played {
+    start(stage, [B, C, WRITER, READER]);
+    if word == Word::Rebuild {
+        let (without, with) = (vec!["n1".into()], Vec::new());
+        stage.order(Operation::RebuildRegistry { without, with }).await?;
+    }
+    let declare = Operation::DeclareLost(vec![stage.disk(A).id]);
+    stage.order(if word == Word::Trust { Operation::TrustRegistry } else { declare }).await?;
+    until("both serve", || serves(stage, B) && serves(stage, C)).await
+}
+
+/// Takes more epochs than a restored cluster needs to serve again, and ratifies the last of them.
+async fn put_much_later(stage: &Stage) -> Played {
+    for _ in 0..20 {
+        stage.restart(A);
+        until("it serves", || serves(stage, A)).await?;
+    }
+    stage.until_whole().await?;
+    stage.raise_the_floor().await?;
+    stage.put().await
+}
+
+/// As soon as the cluster takes it.
+async fn put_at_once(stage: &Stage, condition: Option<Condition>) -> Result<Value, Violation> {
+    let acknowledged = Cell::new(None);
+    until_nothing(async || {
+        let outcome = match condition {
+            Some(condition) => stage.client(WRITER).put_if(KEY, 300, condition).await,
+            None => stage.client(WRITER).put(KEY, 300).await,
+        };
+        outcome.map(|it| acknowledged.set(Some(it))).err().map(|error| format!("{error:?}"))
+    })
+    .await?;
+    Ok(acknowledged.get().expect("it was just set"))
+}
+
+async fn expect_to_outlast_the_return(stage: &Stage, node: NodeId, later: Value) -> Played {
+    stage.machine(node).start();
+    stage.order(REBUILD).await?;
+    expect_to_stay(stage, later).await
+}
+
+/// A floor of the lost history may have cast a doubt.
+async fn expect_to_stay(stage: &Stage, later: Value) -> Played {
+    sleep(ms(10_000)).await;
+    let found = stage.client(READER).get_salvaged(KEY).await;
+    match found.expect("all are well") == Some(later) {
+        true => Ok(()),
+        false => Err(Violation("a write of the lost history has replaced a later put".into())),
+    }
+}
+
+/// A is still a member when it returns.
+#[test]
+fn a_lost_history_undoes_no_put_after_the_registry_was_trusted_by_mistake() {
+    holds_uncached(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        put_much_later(&stage).await?;
+        backup.restore(&stage);
+        go_on_without_a(&stage, Word::Trust).await?;
+        expect_to_outlast_the_return(&stage, A, put_at_once(&stage, None).await?).await
+    });
+}
+
+/// Its version is only a step above the old one, and so below the lost put's.
+#[test]
+fn a_plain_put_of_a_lost_history_undoes_no_later_conditional_one() {
+    holds_uncached(async |stage| {
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+        put_much_later(&stage).await?;
+        backup.restore(&stage);
+        go_on_without_a(&stage, Word::DeclareLost).await?;
+        let later = put_at_once(&stage, Some(Condition::Is(old.id))).await?;
+        expect_to_outlast_the_return(&stage, A, later).await
+    });
+}
+
+/// As after a backup for which everything was stopped.
+#[test]
+fn a_lost_history_that_has_leapt_too_undoes_no_put() {
+    for word in [Word::DeclareLost, Word::Trust] {
+        holds_uncached(async move |stage| {
+            let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+            for _ in 0..2 {
+                cut_all_power(&stage);
+                start(&stage, FOUNDERS);
+                until("it serves", || serves(&stage, A)).await?;
+                stage.until_whole().await?;
+            }
+            put_much_later(&stage).await?;
+            backup.restore(&stage);
+            go_on_without_a(&stage, word).await?;
+            expect_to_outlast_the_return(&stage, A, put_at_once(&stage, None).await?).await
+        });
+    }
+}
+
+async fn outlive_a_rebuilt_history(stage: Stage, word: Word) -> Played {
+    let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+    stage.registry.restore(State::default());
+    stage.order(REBUILD).await?;
+    stage.until_whole().await?;
+    put_much_later(&stage).await?;
+    backup.restore(&stage);
+    go_on_without_a(&stage, word).await?;
+    expect_to_outlast_the_return(&stage, A, put_at_once(&stage, None).await?).await
+}
+
+#[test]
+fn a_lost_history_that_was_rebuilt_undoes_no_put_after_another_rebuild_from_the_same_copies() {
+    holds_uncached(async |stage| outlive_a_rebuilt_history(stage, Word::Rebuild).await);
+}
+
+/// A rebuild goes beyond every leap, so no leap goes beyond a rebuild.
+#[test]
+#[should_panic(expected = "all say: a write of the lost history has replaced a later put")]
+fn known_issue_a_lost_history_that_was_rebuilt_undoes_a_put() {
+    holds_uncached(async |stage| outlive_a_rebuilt_history(stage, Word::DeclareLost).await);
+}
+
+/// The restored machines take it to be an hour before the lost history.
+async fn outlive_with_slow_clocks(stage: Stage, has_leapt: bool, word: Word) -> Played {
+    let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+    if has_leapt {
+        cut_all_power(&stage);
+        start(&stage, FOUNDERS);
+        until("it serves", || serves(&stage, A)).await?;
+    }
+    put_much_later(&stage).await?;
+    backup.restore(&stage);
+    for node in [B, C, WRITER, READER] {
+        stage.machine(node).start();
+        let life = stage.machine(node).life().expect("it has started");
+        life.runtime.set_wall_error_ms(-3_600_000);
+    }
+    go_on_without_a(&stage, word).await?;
+    let later = put_at_once(&stage, None).await?;
+    if word != Word::Rebuild {
+        return expect_to_outlast_the_return(&stage, A, later).await;
+    }
+    stage.machine(A).start();
+    expect_to_stay(&stage, later).await
+}
+
+#[test]
+fn a_rebuild_is_beyond_a_leap_that_its_copies_never_saw_whatever_the_clocks_say() {
+    holds_uncached(async |stage| outlive_with_slow_clocks(stage, true, Word::Rebuild).await);
+}
+
+#[test]
+fn a_lost_history_that_has_not_leapt_undoes_no_put_whatever_the_clocks_say() {
+    holds_uncached(async |stage| outlive_with_slow_clocks(stage, false, Word::DeclareLost).await);
+}
+
+#[test]
+#[should_panic(expected = "all say: a write of the lost history has replaced a later put")]
+fn known_issue_a_lost_history_that_has_leapt_undoes_a_put_if_the_clocks_went_back_too() {
+    holds_uncached(async |stage| outlive_with_slow_clocks(stage, true, Word::DeclareLost).await);
+}
+
+/// Every node that the restored cluster knows of is heard, so no operator is asked.
+#[test]
+fn a_node_that_joined_after_the_backup_undoes_no_later_put() {
+    holds_uncached(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[A, B, C]).await;
+        put_much_later(&stage).await?;
+        stage.add_newcomer().await?;
+        let leaver = stage.disk(A).id;
+        stage.order(Operation::Drain(vec![leaver])).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        stage.put().await?;
+        backup.restore(&stage);
+        start(&stage, FOUNDERS);
+        expect_to_outlast_the_return(&stage, D, put_at_once(&stage, None).await?).await
+    });
 }
 
 /// All three flush a put, and it rots on A. All else then goes back, so A has the only record of it.

@@ -293,7 +293,7 @@ fn replay(state: &State) -> Map {
 fn advance(mut map: Map, Entry { position, delta }: &Entry) -> (Map, Vec<Change>) {
     trace::absorb_bytes(delta);
     let changes = Change::decode(delta).expect("a delta is changes");
-    map.apply(&changes).expect("what is appended applies to the head");
+    assert!(map.follow(delta), "what is appended applies to the head");
     map.leave_trail(position.digest);
     tracing::info!("{}: {changes:?}", map.epoch());
     (map, changes)
