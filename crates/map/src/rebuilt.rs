@@ -132,7 +132,8 @@ impl Map {
             None => member <= saved.last_disk,
         };
         then.seat_of(member).is_none()
-            && (is_seen_leaving || !self.copys_trail.shares(&saved.trail, saved.leaps.step(ratified)))
+            && (is_seen_leaving
+                || !self.copys_trail.shares(&saved.trail, saved.leaps.step(ratified)))
     }
 
     /// Whether a rebuild passed over this id, which the map lacks. If not, its disk was removed.

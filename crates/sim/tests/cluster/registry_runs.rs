@@ -182,8 +182,7 @@ fn a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_no_put() {
 }
 
 #[test]
-fn a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_no_conditional_put()
-{
+fn a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_no_conditional_put() {
     holds_uncached(async |stage| outlive_a_lost_history(stage, true, false).await);
 }
 
