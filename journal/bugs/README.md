@@ -25,7 +25,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
-| [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **open** |
+| [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **partly fixed** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |

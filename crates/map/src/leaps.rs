@@ -124,6 +124,16 @@ mod tests {
         assert!(backup.leap_at(NOW_MS + 3000).0.epoch > lost.0.epoch);
     }
 
+    /// The two may have given the same ids to different disks.
+    #[test]
+    fn a_later_rebuild_from_the_same_copy_does_not_stand_in_for_an_earlier_one() {
+        let copy = History::new().1;
+        let [first, second] = [0, 5000].map(|ms| copy.rebuilt(copy.epoch().at_time(NOW_MS + ms)));
+        let seen = first.landmark(first.epoch());
+        assert!(second.epoch() > first.epoch() && !second.has_passed(seen));
+        assert!(second.rebuilt(Epoch(0)).has_passed(seen));
+    }
+
     #[test]
     fn a_clock_that_is_behind_still_leaps() {
         let backup = History::new().leap_at(NOW_MS);
