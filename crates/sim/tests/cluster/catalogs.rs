@@ -45,6 +45,14 @@ impl Backup {
         stage.registry.restore(self.registry);
     }
 
+    /// The same, but the registry has its memory too. So the map does not leap, and a rebuild may
+    /// prefer the history that is lost now.
+    fn turn_back_but_for(self, stage: &Stage, spared: &[NodeId]) {
+        let with_memory = self.registry.clone();
+        self.restore_but_for(stage, spared);
+        stage.registry.turn_back(with_memory);
+    }
+
     /// Restores the folders, and has the registry rebuilt from them.
     async fn rebuild(self, stage: &Stage) -> Played {
         Self { registry: State::default(), ..self }.restore(stage);
@@ -593,11 +601,15 @@ fn nor_does_a_later_backup_of_the_registry() {
 /// A misses a removal, and runs on into a history without it, of which its stamp says nothing. So
 /// does B if they `see_the_closing`. The others go back, and then forward again, to a registry that
 /// has gone on for `later_epochs`. A runs through that too if it `runs_on`.
+///
+/// If the history in between `leaps`, A can tell it from any other. The rebuild then goes on from it,
+/// and may find that two disks have lost their writes.
 async fn put_between_two_restores(
     stage: &Stage,
     see_the_closing: bool,
     later_epochs: usize,
     runs_on: bool,
+    leaps: bool,
 ) -> Played {
     let bucket = create(stage).await;
     let close = async || propose(stage, Change::CloseBucket { bucket: bucket.id }).await;
@@ -625,7 +637,10 @@ async fn put_between_two_restores(
     }
     removed.registry = stage.registry.backup();
 
-    earlier.restore_but_for(stage, running);
+    match leaps {
+        true => earlier.restore_but_for(stage, running),
+        false => earlier.turn_back_but_for(stage, running),
+    }
     before.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
     drop(away);
     stage.machines().iter().for_each(|machine| machine.start());
@@ -637,30 +652,42 @@ async fn put_between_two_restores(
     stage.machines().iter().for_each(|machine| machine.start());
     sleep(ms(3000)).await;
     stage.operate(READER, REBUILD).await.ok();
+    if leaps && runs_on {
+        until("there is doubt", || stage.map().doubted().next().is_some()).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+    }
     stage.until_whole().await?;
     expect_salvaged(stage, bucket.id, put.expect("all was well")).await
 }
 
+fn holds_between_two_restores(see_the_closing: bool, later_epochs: usize, runs_on: bool) {
+    for leaps in [false, true] {
+        holds(async move |stage| {
+            put_between_two_restores(&stage, see_the_closing, later_epochs, runs_on, leaps).await
+        });
+    }
+}
+
 #[test]
 fn a_registry_from_after_a_removal_does_not_erase_what_was_put_after_a_reopening() {
-    holds(async |stage| put_between_two_restores(&stage, true, 0, false).await);
+    holds_between_two_restores(true, 0, false);
 }
 
 #[test]
 fn a_registry_from_after_a_removal_does_not_erase_the_copy_on_a_disk_that_ran_through() {
-    holds(async |stage| put_between_two_restores(&stage, false, 0, false).await);
+    holds_between_two_restores(false, 0, false);
 }
 
 /// The map no longer has the digest of the epoch that A has vowed.
 #[test]
 fn nor_does_one_from_long_after_the_removal() {
-    holds(async |stage| put_between_two_restores(&stage, false, 1 << 15, false).await);
+    holds_between_two_restores(false, 1 << 15, false);
 }
 
 /// Nor has it the digest of the later epoch that A's node has come to.
 #[test]
 fn nor_does_that_if_the_disk_serves_through_both_restores() {
-    holds(async |stage| put_between_two_restores(&stage, false, (1 << 15) + 1000, true).await);
+    holds_between_two_restores(false, (1 << 15) + 1000, true);
 }
 
 /// The simulator cannot copy a process. Machines that hear nothing of a removal are in the state that
@@ -882,7 +909,7 @@ fn a_former_member_does_not_erase_the_object_that_it_has_just_revived_a_bucket_f
         client.remove_bucket().await.expect("it is empty");
         let (removed, after) = (Backup::of(&stage).await, images());
 
-        earlier.restore_but_for(&stage, &kept);
+        earlier.turn_back_but_for(&stage, &kept);
         before.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
         drop(away);
         stage.machines().iter().for_each(|machine| machine.start());

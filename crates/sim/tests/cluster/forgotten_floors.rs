@@ -443,8 +443,8 @@ fn a_disk_notes_the_floor_before_it_takes_a_seat() {
     });
 }
 
-/// The restored registry uses the epochs below the forgotten floor again. The witnesses lack what is
-/// written then, just as if it had been deleted.
+/// The registry is turned back with its memory, so it uses the epochs below the forgotten floor again.
+/// The witnesses lack what is written then, just as if it had been deleted.
 #[test]
 fn a_write_of_a_second_history_that_lies_below_a_forgotten_floor_is_not_erased() {
     holds(async |stage| {
@@ -458,10 +458,10 @@ fn a_write_of_a_second_history_that_lies_below_a_forgotten_floor_is_not_erased()
         delete_without_trace(&stage).await?;
         let floor = stage.map().partition(PARTITION).expect("it is placed").floor;
 
-        go_back(&stage, registry, &folders);
+        go_back(&stage, registry.clone(), &folders);
+        stage.registry.turn_back(registry);
         [A, B, C].into_iter().zip(drives).for_each(|(node, image)| stage.roll_back(node, 0, image));
         [A, B, C, WRITER, READER].into_iter().for_each(|node| stage.machine(node).start());
-        stage.order(Operation::TrustRegistry).await?;
         until_served(&stage, KEPT, kept).await?;
         let second = put(&stage, "second").await?;
         assert!(stage.map().epoch() < floor && stage.machine(E).host().is_none());
