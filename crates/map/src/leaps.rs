@@ -31,6 +31,11 @@ impl Leaps {
         next.map_or(step, |(to, skipped)| step.min(to.0 - skipped - 1))
     }
 
+    /// Where the last one led; zero if there was none.
+    pub fn last(&self) -> Epoch {
+        self.0.get_max().map_or(Epoch(0), |&(to, _)| to)
+    }
+
     pub fn have_skipped(&self, epoch: Epoch) -> bool {
         self.step(epoch) + self.skipped_up_to(epoch) != epoch.0
     }

@@ -65,12 +65,18 @@ impl Map {
     ///
     /// A member that had its seat in the last ratified shape, and has it still, is a member in every
     /// history. It need not wait for what has become of the other seats since.
+    ///
+    /// One that is unvouched also waits for the last leap. Or a rebuild could go on from a lost history,
+    /// whose puts would undo the conditional writes of this one.
     pub fn seat_rests_on(&self, id: PartitionId, disk: DiskId) -> Epoch {
         let partition = self.placed(id);
         let has_stayed = partition.seat_of(disk).is_some()
             && !self.probation.contains_key(&(id, disk))
             && self.placed_at.max(self.rebuilt_at) <= self.ratified;
-        if has_stayed { partition.seated_at.min(self.ratified) } else { partition.seated_at }
+        let seated_at =
+            if has_stayed { partition.seated_at.min(self.ratified) } else { partition.seated_at };
+        let is_unvouched = self.disk(disk).is_some_and(|it| it.unvouched.contains(id));
+        if is_unvouched { seated_at.max(self.leaps.last()) } else { seated_at }
     }
 
     pub(crate) fn ratify(&mut self, through: Epoch) -> Result<(), Refusal> {

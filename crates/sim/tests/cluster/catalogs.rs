@@ -653,7 +653,7 @@ async fn put_between_two_restores(
     sleep(ms(3000)).await;
     stage.operate(READER, REBUILD).await.ok();
     if leaps && runs_on {
-        until("there is doubt", || stage.map().doubted().next().is_some()).await?;
+        sleep(ms(5000)).await;
         stage.order(Operation::AcceptSurvivors).await?;
     }
     stage.until_whole().await?;

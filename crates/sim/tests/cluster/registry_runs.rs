@@ -226,13 +226,10 @@ async fn put_much_later(stage: &Stage) -> Played {
 }
 
 /// As soon as the cluster takes it.
-async fn put_at_once(stage: &Stage, condition: Option<Condition>) -> Result<Value, Violation> {
+async fn put_at_once(stage: &Stage) -> Result<Value, Violation> {
     let acknowledged = Cell::new(None);
     until_nothing(async || {
-        let outcome = match condition {
-            Some(condition) => stage.client(WRITER).put_if(KEY, 300, condition).await,
-            None => stage.client(WRITER).put(KEY, 300).await,
-        };
+        let outcome = stage.client(WRITER).put(KEY, 300).await;
         outcome.map(|it| acknowledged.set(Some(it))).err().map(|error| format!("{error:?}"))
     })
     .await?;
@@ -242,6 +239,9 @@ async fn put_at_once(stage: &Stage, condition: Option<Condition>) -> Result<Valu
 async fn expect_to_outlast_the_return(stage: &Stage, node: NodeId, later: Value) -> Played {
     stage.machine(node).start();
     stage.order(REBUILD).await?;
+    // If the lost history was rebuilt too, its disk may ask for one more.
+    sleep(ms(3000)).await;
+    stage.operate(READER, REBUILD).await.ok();
     expect_to_stay(stage, later).await
 }
 
@@ -263,21 +263,37 @@ fn a_lost_history_undoes_no_put_after_the_registry_was_trusted_by_mistake() {
         put_much_later(&stage).await?;
         backup.restore(&stage);
         go_on_without_a(&stage, Word::Trust).await?;
-        expect_to_outlast_the_return(&stage, A, put_at_once(&stage, None).await?).await
+        expect_to_outlast_the_return(&stage, A, put_at_once(&stage).await?).await
     });
 }
 
-/// Its version is only a step above the old one, and so below the lost put's.
+/// Its version is only a step above the old one, and so below the lost put's. A must not be a member
+/// again, though it keeps the map of the lost history.
 #[test]
 fn a_plain_put_of_a_lost_history_undoes_no_later_conditional_one() {
-    holds_uncached(async |stage| {
-        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
-        put_much_later(&stage).await?;
-        backup.restore(&stage);
-        go_on_without_a(&stage, Word::DeclareLost).await?;
-        let later = put_at_once(&stage, Some(Condition::Is(old.id))).await?;
-        expect_to_outlast_the_return(&stage, A, later).await
-    });
+    for is_ratified in [true, false] {
+        holds_uncached(async move |stage| {
+            let (old, backup) =
+                (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+            put_much_later(&stage).await?;
+            stage.let_reports_pass().await;
+            stage.machine(A).crash(Crash::Power);
+            backup.restore_only(&stage, &[B, C, WRITER, READER]);
+            let held = (!is_ratified).then(|| FOUNDERS.map(|it| stage.hold_change(it, "Ratify")));
+            go_on_without_a(&stage, Word::DeclareLost).await?;
+            sleep(ms(3000)).await;
+            let writer = stage.client(WRITER).hanging_up_after(ms(2000));
+            let later = writer.put_if(KEY, 300, Condition::Is(old.id)).await;
+            assert!(later.is_ok() || !is_ratified);
+            stage.machine(A).start();
+            stage.order(REBUILD).await?;
+            drop(held);
+            match later {
+                Ok(later) => expect_to_stay(&stage, later).await,
+                Err(_) => Ok(()),
+            }
+        });
+    }
 }
 
 /// As after a backup for which everything was stopped.
@@ -295,7 +311,7 @@ fn a_lost_history_that_has_leapt_too_undoes_no_put() {
             put_much_later(&stage).await?;
             backup.restore(&stage);
             go_on_without_a(&stage, word).await?;
-            expect_to_outlast_the_return(&stage, A, put_at_once(&stage, None).await?).await
+            expect_to_outlast_the_return(&stage, A, put_at_once(&stage).await?).await
         });
     }
 }
@@ -308,7 +324,7 @@ async fn outlive_a_rebuilt_history(stage: Stage, word: Word) -> Played {
     put_much_later(&stage).await?;
     backup.restore(&stage);
     go_on_without_a(&stage, word).await?;
-    expect_to_outlast_the_return(&stage, A, put_at_once(&stage, None).await?).await
+    expect_to_outlast_the_return(&stage, A, put_at_once(&stage).await?).await
 }
 
 #[test]
@@ -339,7 +355,7 @@ async fn outlive_with_slow_clocks(stage: Stage, has_leapt: bool, word: Word) -> 
         life.runtime.set_wall_error_ms(-3_600_000);
     }
     go_on_without_a(&stage, word).await?;
-    let later = put_at_once(&stage, None).await?;
+    let later = put_at_once(&stage).await?;
     if word != Word::Rebuild {
         return expect_to_outlast_the_return(&stage, A, later).await;
     }
@@ -376,7 +392,7 @@ fn a_node_that_joined_after_the_backup_undoes_no_later_put() {
         stage.put().await?;
         backup.restore(&stage);
         start(&stage, FOUNDERS);
-        expect_to_outlast_the_return(&stage, D, put_at_once(&stage, None).await?).await
+        expect_to_outlast_the_return(&stage, D, put_at_once(&stage).await?).await
     });
 }
 
