@@ -1,6 +1,6 @@
 # A disk that was declared lost after a restore returns, and undoes later puts
 
-Kind: lost data. Status: open. Found by: the simulator's random runs.
+Kind: lost data. Status: partly fixed. Found by: the simulator's random runs.
 
 ## How it showed
 
@@ -11,19 +11,50 @@ None of the three limits covers that. The operator gave up the writes on the abs
 
 ## Cause
 
-Versions are ordered by epoch. A restored registry [waits for every node](a-restored-registry-is-believed.md), and `declare-lost` ends that wait. The log then goes on from the backup, and uses the lost history's epochs again.
-Until it has passed them, its writes sort below that history's. Conditions have nothing to do with it: a plain put is undone in the same way.
+Versions are ordered by epoch. A restored registry [waits for every node](a-restored-registry-is-believed.md), and `declare-lost` ends that wait. The log then went on from the backup, and used the lost history's epochs again.
+Until it had passed them, its writes sorted below that history's. Conditions have nothing to do with it: a plain put was undone in the same way.
+So it was after a mistaken `trust-registry`. And with no operator at all, a node that joined after the backup returned and undid later puts.
 
-## Attempts
+## Fix
 
-- **Tried, and not kept: a node that is written off must still be heard** (one line, in `unheard`). Both scenes then serve nothing until a rebuild, so no put is lost. But `declare-lost` no longer ends the wait after a real power cut,
-  and `an_operator_is_told_who_waits_for_whom_and_has_three_ways_to_end_the_wait` fails. The operator would turn to `trust-registry`, which reuses the epochs just the same.
-- **Not tried: leap over the lost epochs.** A rebuild does, by 2^24. With `rebuild-registry --without` before `declare-lost`, both scenes pass on 24 seeds of 24. So the likely fix is the same leap whenever a restarted registry is vouched for while a node is unheard
-  (`vouch_if_all_agree`, and `trust-registry`). The registry's log counts on consecutive epochs (`registry/api.rs`, `state.rs`, `etcd/log.rs`), so this would be a rebuild that the cluster starts itself, or a new format. A later rebuild must leap beyond it even from a copy that never saw it. And each power cut that a dead node outlasts would take a leap.
-- **To keep the disk lost in the rebuilt map is not enough**, by reading. A lost disk hands over whatever sorts above the members' versions, unless theirs is a conditional write with a later `born`.
+Before a restarted registry is vouched for, the map *leaps*, unless every node kept running. One delta skips epochs, up to the time of day in milliseconds, and fences every partition (`crates/map/src/leaps.rs`).
+A log grows more slowly than that. So the leap is beyond the lost history even if that has leapt too, as it has after a backup for which everything was stopped. A leap of a fixed length would not be.
+
+- The time is the median of up to five clocks. If that is behind the map, the leap is 2^24 epochs.
+- The map keeps its leaps, and a disk or node from a skipped epoch asks for a rebuild, as before. A floor that rose in one counts as forgotten.
+- A rebuild goes 2^44 epochs, and so beyond every leap that its copy never saw, whatever the clocks say.
+
+Attacked: two more scenes lost a put.
+
+| What went wrong | The rule now |
+|---|---|
+| The lost history had been rebuilt, and the restored one was rebuilt from the same copies, to the same epochs | A rebuild adds the time of day too. A disk of the earlier one still asks for another rebuild, as the two may share ids |
+| A conditional put is only a step above the old version. The rebuild went on from the map of the returning node, so its disk was a member again, and its plain put won | A leap is ratified, so the rebuild prefers it. An unvouched disk has no round before that |
+
+Considered: to keep the lost disk's versions from being handed over. The rebuild may go on from a map that never heard of the restore, and after `trust-registry` the disk is a member.
 
 ## Test
 
-In `crates/sim/tests/cluster/registry_runs.rs`. Both go wrong on 24 seeds of 24:
-`known_issue_a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_a_put` and `known_issue_a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_a_conditional_put`.
-The way round it is `a_lost_history_undoes_no_put_if_the_registry_is_rebuilt_before_its_disk_is_declared_lost`.
+In `crates/sim/tests/cluster/registry_runs.rs`: `a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_no_put`, and the others with `undoes_no` in their names. Seven of them fail without the leap.
+`a_leap_skips_epochs_and_a_position_among_them_is_noticed` is in the contract of all registries. The first seed passes, but had already come to take another course.
+
+Six older scenes need a second history that uses the same epochs, or that a rebuild passes over. They now turn the registry back with its memory, which makes no leap. Four of them are played with a leap as well.
+
+## Cost
+
+- **Formats.** A new kind of delta, and a field at the end of the map, which grows by about 25 bytes with each leap. After the first leap an epoch has 13 digits and takes six bytes, and seven after a rebuild. It took one to four.
+  Each version in an index has one, or two if it is conditional, and each partition in the map has about five.
+- **Availability.** After a power cut that takes the registry, the first rounds wait for one ratification, which took 0.2 s in a simulated run. A registry that is restored to before a leap must be rebuilt.
+  Where two histories have each ratified something, a rebuild goes on from the one that leapt last.
+
+## What is left
+
+A put is still undone in two cases. Both have a test in `registry_runs.rs`.
+
+- **The lost history was rebuilt more often than the restored one**: `known_issue_a_lost_history_that_was_rebuilt_undoes_a_put`.
+- **It had leapt, and most clocks went back to before that**: `known_issue_a_lost_history_that_has_leapt_undoes_a_put_if_the_clocks_went_back_too`. Nothing in reach then differs from the moment of that leap, so no rule can be sure to go further.
+
+Tried for the first, and not kept: rebuilds go to the time of day as leaps do, and no further. That mends the scene. But then a rebuild rests on the clocks, which it never did, and
+`a_rebuild_is_beyond_a_leap_that_its_copies_never_saw_whatever_the_clocks_say` loses a put. Without clocks one of the two must fail, as a leap and a rebuild from one backup cannot each be beyond the other.
+
+By reading, there is no leap if the registry is [turned back with its memory](machines-turned-back-with-their-memory.md#with-the-registry), or every node in its map is. And `trust-registry` ends the wait for the ratification.

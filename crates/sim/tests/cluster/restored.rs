@@ -139,7 +139,8 @@ fn a_loss_after_a_rebuild_that_only_the_lost_registry_knew_of_gives_errors_and_n
 #[test]
 fn a_second_rebuild_from_a_copy_that_lacks_the_first_is_not_followed() {
     holds(async |stage| {
-        let late = stage.map().rebuilt(Epoch(1000));
+        // As far beyond the first as a clock can put it.
+        let late = stage.map().rebuilt(Epoch(1000).at_time(u64::MAX));
         stage.registry.restore(State::default());
         stage.order(REBUILD).await?;
         stage.until_whole().await?;
