@@ -3,7 +3,7 @@
 //! A registry that is restored from a backup may go on to give other meanings to epochs that were
 //! already used. So an epoch alone does not show that two nodes speak of the same map.
 
-use imbl::Vector;
+use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::Epoch;
@@ -20,7 +20,7 @@ pub struct Landmark {
     digest: Option<[u8; 4]>,
 }
 
-/// The digests of the latest epochs, each under its [step](crate::leaps::Leaps::step).
+/// The digests of the latest epochs, each under its [step](Leaps::step).
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Trail {
     first: u64,
@@ -62,6 +62,36 @@ impl Trail {
     /// False if the digests show that `landmark`, which would be at `step`, is of another history.
     pub fn agrees_with(&self, landmark: Landmark, step: u64) -> bool {
         self.digest(step).zip(landmark.digest).is_none_or(|(ours, theirs)| ours == theirs)
+    }
+}
+
+/// For each epoch that a [leap](crate::registry::leap) led to since the last rebuild, how many have been skipped up to it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Leaps(OrdMap<Epoch, u64>);
+
+impl Leaps {
+    pub fn push(&mut self, to: Epoch, skipped: u64) {
+        self.0.insert(to, self.skipped_up_to(to) + skipped);
+    }
+
+    fn skipped_up_to(&self, epoch: Epoch) -> u64 {
+        self.0.get_prev(&epoch).map_or(0, |(_, &skipped)| skipped)
+    }
+
+    /// What `epoch` would be without the leaps. One that was skipped counts as the last before it.
+    pub fn step(&self, epoch: Epoch) -> u64 {
+        let step = epoch.0 - self.skipped_up_to(epoch);
+        let next = self.0.range(epoch..).find(|(to, _)| **to > epoch);
+        next.map_or(step, |(to, skipped)| step.min(to.0 - skipped - 1))
+    }
+
+    /// Where the last one led; zero if there was none.
+    pub fn last(&self) -> Epoch {
+        self.0.get_max().map_or(Epoch(0), |&(to, _)| to)
+    }
+
+    pub fn have_skipped(&self, epoch: Epoch) -> bool {
+        self.step(epoch) + self.skipped_up_to(epoch) != epoch.0
     }
 }
 

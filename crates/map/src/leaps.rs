@@ -4,9 +4,6 @@
 //! the lost history would undo later writes. Nothing in reach need know how far that history came, but
 //! a log grows by less than one epoch a millisecond. So the map *leaps* to the time of day.
 
-use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
-
 use crate::rebuilt::EPOCH_MARGIN;
 use crate::{Epoch, Map};
 
@@ -14,32 +11,6 @@ use crate::{Epoch, Map};
 const LATEST_MS: u64 = EPOCH_MARGIN / 4;
 /// More epochs than any backup can lag by, unless the lost history has leapt too.
 const BLIND_LEAP: u64 = 1 << 24;
-
-/// For each epoch that a leap led to since the last rebuild, how many have been skipped up to it.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Leaps(OrdMap<Epoch, u64>);
-
-impl Leaps {
-    fn skipped_up_to(&self, epoch: Epoch) -> u64 {
-        self.0.get_prev(&epoch).map_or(0, |(_, &skipped)| skipped)
-    }
-
-    /// What `epoch` would be without the leaps. One that was skipped counts as the last before it.
-    pub fn step(&self, epoch: Epoch) -> u64 {
-        let step = epoch.0 - self.skipped_up_to(epoch);
-        let next = self.0.range(epoch..).find(|(to, _)| **to > epoch);
-        next.map_or(step, |(to, skipped)| step.min(to.0 - skipped - 1))
-    }
-
-    /// Where the last one led; zero if there was none.
-    pub fn last(&self) -> Epoch {
-        self.0.get_max().map_or(Epoch(0), |&(to, _)| to)
-    }
-
-    pub fn have_skipped(&self, epoch: Epoch) -> bool {
-        self.step(epoch) + self.skipped_up_to(epoch) != epoch.0
-    }
-}
 
 impl Epoch {
     /// What stands for the time of day, after as many rebuilds as led to this epoch.
@@ -61,7 +32,7 @@ impl Map {
     /// history, whose disks would then be members again.
     pub(crate) fn leap(&mut self, skipped: u64) {
         let now = Epoch(self.epoch.0 + skipped + 1);
-        self.leaps.0.insert(now, self.leaps.skipped_up_to(self.epoch) + skipped);
+        self.leaps.push(now, skipped);
         (self.epoch, self.fenced_at, self.reshaped_at) = (now, now, now);
         self.forget_floors_before(now);
     }

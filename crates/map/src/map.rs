@@ -7,8 +7,7 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::disk_table::DiskTable;
-use crate::history::{Landmark, TRAIL_EPOCHS, Trail};
-use crate::leaps::Leaps;
+use crate::history::{Landmark, Leaps, TRAIL_EPOCHS, Trail};
 use crate::partition_table::PartitionTable;
 use crate::{
     AccessKey, Bucket, BucketId, ClusterId, Disk, DiskId, Epoch, Node, NodeId, Partition,
