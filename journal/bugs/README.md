@@ -34,6 +34,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
 | [With buffered I/O, what a failed flush left in the page cache is acknowledged later](a-failed-flush-leaves-writes-in-the-page-cache.md) | fixed |
 | [A former member hands a failed put over as a delete](a-failed-put-is-handed-over-as-a-delete.md) | fixed |
+| [A change of tags costs a put its last good copy](tags-cost-a-put-its-last-copy.md) | fixed |
 | [A put or delete that failed comes back with a disk, and undoes tags that were acknowledged later](a-failed-write-undoes-tags.md) | fixed |
 | [One flipped bit in the last commit of the last current disk turns all its keys into errors](a-flipped-bit-in-the-last-commit.md) | fixed |
 | [A device that has grown is lost with its first superblock area](a-grown-device-loses-its-second-superblock.md) | fixed |
@@ -147,6 +148,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [On a nearly full disk small puts starve a large write, so that no flush ends and memory grows without bound](small-puts-starve-a-large-write.md) | fixed |
 | [Four steps of the guide do not work as written](steps-of-the-guide-that-did-not-work.md) | fixed |
 | [Stopping all nodes at once cuts short the requests under way](stopping-together.md) | fixed |
+| [Tags fill disks beyond their capacity, and after a restart keys can be neither read nor deleted](tags-overfill-disks.md) | fixed |
 | [Reading the tags of a salvaged value never ends](tags-of-a-salvaged-value-loop.md) | fixed |
 | [`status` does not say which lost disk the members are waiting for](the-awaited-disk-is-not-named.md) | fixed |
 | [The scrub starts again whenever a disk is opened, and is too slow for a full one](the-scrub-never-reaches-the-end.md) | fixed |

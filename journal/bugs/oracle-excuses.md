@@ -137,4 +137,4 @@ They are looser in one way: the twin also completes a flush that failed on the r
 
 **Tags with one good copy break no promise.** A change of tags links the object's bytes and does not read them, as the completion of an upload does. In that run both disks flushed the link, and the last answer of the swapped disk before it called its copy good.
 The store refuses to link a copy that it has marked (`a_part_that_has_rotted_or_has_no_bytes_is_not_linked_into_an_object`), so the mark came later. P1 promises two flushes, and not that no fault has yet to be found: it is as if the copy had rotted just after the answer.
-A check through the twins must therefore accept a marked entry, unless it is the record of a loss.
+A check through the twins must therefore accept a marked entry, unless it is the record of a loss. That is about the tags alone: they must not [cost the put a copy](tags-cost-a-put-its-last-copy.md).

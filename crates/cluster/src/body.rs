@@ -104,6 +104,10 @@ impl Body {
         &self.key
     }
 
+    pub(crate) fn value(&self) -> Stat {
+        self.value
+    }
+
     pub(crate) fn priority(&self) -> Priority {
         self.priority
     }
@@ -198,7 +202,7 @@ impl Body {
         }
     }
 
-    /// The last resort: a [piece](crate::pieces) that a member has as a scrap, or under another `born`.
+    /// The last resort: a [piece](crate::pieces) that a member has as a scrap, or under another version.
     /// Not for a write that has been discarded, as that may be about to be made void.
     async fn find_piece(&mut self, offset: Option<u64>) -> Option<Bytes> {
         let (node, value) = (&self.node, (&self.key, self.value));

@@ -3,6 +3,8 @@
 //! A disk that must part with a damaged copy leaves its intact pieces with the members, each as a
 //! *scrap* under a key of its own. A scrap has the version and the attributes of its object, but is
 //! born when it is left. It is never a value by itself: it only fills a gap in a copy that some disk lists.
+//!
+//! A version that [took over the bytes](is_heir) of another is mended by that one's blocks too.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +12,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::{DiskId, Epoch, NodeId};
-use cairn_store::{Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version};
+use cairn_store::{
+    Attributes, Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version,
+};
 
+use crate::key::Kind;
 use crate::message::{Answer, Question, Refusal};
 use crate::{Node, key};
 
@@ -36,7 +41,7 @@ impl Node {
 }
 
 /// The bytes of `value` from `offset` to the end of their block, or else its metadata: from the copy
-/// in `store`, or from a scrap. `None` if it has no such piece intact.
+/// in `store`, from a salvaged value, or from a scrap. `None` if it has no such piece intact.
 pub(crate) async fn read(
     store: &Handle,
     key: &Key,
@@ -45,6 +50,16 @@ pub(crate) async fn read(
 ) -> Result<Option<Bytes>, Error> {
     let own = read_at(store, key, |it| is_same_value(key, it, value), offset).await?;
     let (None, Some(owner)) = (&own, key::owner_of_scraps(key)) else { return Ok(own) };
+    let shares_block = |it: Stat| {
+        offset.is_some() && key::is_object(&owner) && (is_heir(value, it) || is_heir(it, value))
+    };
+    for kind in [Kind::Object, Kind::Salvage].into_iter().filter(|_| key::is_object(&owner)) {
+        let is_wanted = |it: Stat| shares_block(it) && it.size_bytes() == value.size_bytes();
+        let found = read_at(store, &key::as_kind(key, kind), is_wanted, offset).await?;
+        if found.is_some() {
+            return Ok(found);
+        }
+    }
     let scraps = key::scraps_around(&owner, offset);
     let mut next = Some(scraps.start);
     while let Some(start) = next {
@@ -54,7 +69,7 @@ pub(crate) async fn read(
                 continue;
             };
             let within = offset.map(|it| it.checked_sub(end.checked_sub(stat.size_bytes())?));
-            if is_scrap_of(stat, value) && within != Some(None) {
+            if (is_scrap_of(stat, value) || shares_block(stat)) && within != Some(None) {
                 let is_it = |it: Stat| it.version == stat.version;
                 if let found @ Some(_) = read_at(store, &scrap, is_it, within.flatten()).await? {
                     return Ok(found);
@@ -142,6 +157,30 @@ pub(crate) fn is_scrap_of(scrap: Stat, value: Stat) -> bool {
         && both.is_some_and(|(one, other)| one.attributes == other.attributes)
 }
 
+/// Whether `later` links the bytes of `earlier`, which may be a scrap. Its metadata is its own.
+///
+/// Either it has been [given tags](is_retagged), or it is the same value written again above a
+/// partial write, which keeps every attribute.
+pub(crate) fn is_heir(later: Stat, earlier: Stat) -> bool {
+    let is_rewrite = later.version.step > 0
+        && later.version > earlier.version
+        && later.object.zip(earlier.object).is_some_and(|(a, b)| a.attributes == b.attributes);
+    is_rewrite || is_retagged(later, earlier)
+}
+
+/// Whether no more than tags have changed between the two.
+///
+/// The ETag alone would not show that, as MD5 has collisions. But nothing except conditional writes
+/// comes between two steps, and each of those that brings bytes of its own has a later date.
+pub(crate) fn is_retagged(later: Stat, earlier: Stat) -> bool {
+    let untagged = |it: Stat| {
+        let version = Version { step: 0, born: 0, ..it.version };
+        Some((version, Attributes { tags_id: None, ..it.object?.attributes }))
+    };
+    later.version.step > earlier.version.step
+        && untagged(later).is_some_and(|it| Some(it) == untagged(earlier))
+}
+
 /// Metadata may be longer than a block.
 pub(crate) fn checksum(bytes: &Bytes) -> u64 {
     Block::split(bytes.clone()).fold(0, |sum, block| sum.rotate_left(1) ^ block.checksum())
@@ -151,7 +190,7 @@ pub(crate) fn checksum(bytes: &Bytes) -> u64 {
 mod tests {
     use std::num::NonZeroU32;
 
-    use cairn_store::{Attributes, ObjectStat};
+    use cairn_store::ObjectStat;
 
     use super::*;
 

@@ -168,8 +168,10 @@ async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
     if bucket.id.0 != ticket.bucket_id {
         return Err(refused(Error::NoSuchBucket));
     }
-    let object =
-        coordinator.get(&bucket, &ticket.key, ByteRange::ALL.into()).await.map_err(refused)?;
+    let object = coordinator
+        .get_ignoring_tags(&bucket, &ticket.key, ByteRange::ALL.into())
+        .await
+        .map_err(refused)?;
     let file_name =
         utf8_percent_encode(ticket.key.rsplit('/').next().unwrap_or_default(), NON_ALPHANUMERIC);
     let headers = [

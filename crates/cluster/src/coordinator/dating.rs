@@ -28,6 +28,7 @@ pub(super) struct Dating {
     /// Each voter's bound on the dates of the deleted objects that it no longer tells apart.
     bounds_ms: [u64; MAX_SEATS],
     replaced_ms: u64,
+    is_strictly_later: bool,
 }
 
 impl Dating {
@@ -42,6 +43,11 @@ impl Dating {
     /// The write replaces an object of this date.
     pub fn note_replaced(&mut self, modified_ms: u64) {
         self.replaced_ms = self.replaced_ms.max(modified_ms);
+    }
+
+    /// The write is to have a later date than the one before, if only by a millisecond.
+    pub fn strictly_later(self) -> Self {
+        Self { is_strictly_later: true, ..self }
     }
 
     /// The median of the clocks, or later if the key's last object was.
@@ -65,7 +71,14 @@ impl Dating {
         // A bound may be the date of another key, so a wild one must have no effect.
         let bound_ms = self.bounds_ms.into_iter().filter(|&it| !is_wild(it, now_ms)).max();
         let most_ms = now_ms.saturating_add(MAX_LEAD_MS - SECOND_MS);
-        date_after(self.replaced_ms.max(bound_ms.unwrap_or(0).min(most_ms)), now_ms)
+        let replaced_ms = self.replaced_ms.max(bound_ms.unwrap_or(0).min(most_ms));
+        let date_ms = date_after(replaced_ms, now_ms);
+        // One that has been pushed up to the limit must stay, and no other may look like that.
+        let is_near = date_ms <= now_ms.saturating_add(SECOND_MS);
+        match self.is_strictly_later && date_ms == replaced_ms && is_near {
+            true => date_ms + 1 + u64::from((date_ms + 1) % SECOND_MS == PUSHED_MS),
+            false => date_ms,
+        }
     }
 }
 

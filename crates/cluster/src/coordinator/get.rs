@@ -12,7 +12,7 @@ use super::attempts::{Access, Attempts};
 use super::quorum_read::{Finding, Goal, QuorumRead};
 use super::tally::{Holding, version};
 use crate::message::Refusal;
-use crate::{Body, ByteRange, Coordinator, Error, ObjectInfo, Read, key};
+use crate::{Body, ByteRange, Coordinator, Error, ObjectInfo, Read, key, pieces};
 
 /// How often a get begins anew for want of a standby. A key that is overwritten without a pause must
 /// still be readable, if only from a source that does not fail.
@@ -45,6 +45,33 @@ impl Coordinator {
             return Ok(salvaged);
         }
         self.open(key, read).await
+    }
+
+    /// The same for a caller that ignores the tags in the metadata. If every copy of a change of
+    /// tags has rotted, they are those from before it.
+    pub async fn get_ignoring_tags(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        read: Read,
+    ) -> Result<Object, Error> {
+        match self.get(bucket, name, read).await {
+            Err(Error::Damaged) => {
+                let key = key::object(bucket, name)?;
+                Box::pin(self.open_before_tags(&key, read)).await.ok_or(Error::Damaged)
+            }
+            opened => opened,
+        }
+    }
+
+    /// The salvaged value, if the key's own differs from it only in its tags. It is then not stale.
+    async fn open_before_tags(self: &Arc<Self>, key: &Key, read: Read) -> Option<Object> {
+        let salvaged = self.open(key::as_kind(key, key::Kind::Salvage), read).await.ok()?;
+        let finding = self.read_quorum(key, Goal::Stat).await.ok()?;
+        let info = finding.certain(read.possibly_stale).ok()??;
+        let is_current = pieces::is_retagged(finding.holding?, salvaged.body.value())
+            && info.size_bytes == salvaged.info.size_bytes;
+        is_current.then_some(Object { info, ..salvaged })
     }
 
     /// The value before, if the key's own has no good copy and that one was kept.

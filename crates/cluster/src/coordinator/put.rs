@@ -201,7 +201,7 @@ impl Put {
         let put_stream = match &mut self.put_stream {
             Some(put_stream) => put_stream,
             unset => {
-                Box::pin(self.coordinator.require_room(key, self.size_bytes)).await?;
+                Box::pin(self.coordinator.require_room(key, self.size_bytes, 0)).await?;
                 self.coordinator.node.admit_commit(key, self.size_bytes)?;
                 unset.insert(Box::new(
                     Box::pin(PutStream::new(&self.coordinator, key, self.size_bytes)).await?,
@@ -214,7 +214,7 @@ impl Put {
     }
 
     /// The whole body, as a commit names it.
-    async fn finish(&mut self) -> Result<(Key, Source), Error> {
+    async fn finish(&mut self, metadata_bytes: usize) -> Result<(Key, Source), Error> {
         let key = self.key.clone()?;
         if self.cut_bytes != self.size_bytes {
             return Err(Error::WrongLength);
@@ -224,12 +224,13 @@ impl Put {
                 let lease = Box::pin(put_stream.finish()).await?;
                 // The others may have had ample room when this began, and no longer.
                 if put_stream.has_outgrown_a_member() {
-                    Box::pin(self.coordinator.require_room(&key, self.size_bytes)).await?;
+                    Box::pin(self.coordinator.require_room(&key, self.size_bytes, metadata_bytes))
+                        .await?;
                 }
                 Source::Streamed(lease)
             }
             None => {
-                self.coordinator.require_room(&key, self.size_bytes).await?;
+                self.coordinator.require_room(&key, self.size_bytes, metadata_bytes).await?;
                 Source::Inline(std::mem::take(&mut self.window))
             }
         };
@@ -245,7 +246,7 @@ impl Put {
         metadata: impl FnOnce(Description) -> Option<Bytes>,
     ) -> Result<ObjectInfo, Error> {
         let _waiting = self.waits();
-        let (key, body) = self.finish().await?;
+        let (key, body) = self.finish(0).await?;
         self.coordinator.replace_with_copy(&key, source, etag, body, metadata).await
     }
 
@@ -257,7 +258,7 @@ impl Put {
         condition: &Condition<'_>,
     ) -> Result<ObjectInfo, Error> {
         let _waiting = self.waits();
-        let (key, body) = self.finish().await?;
+        let (key, body) = self.finish(metadata.len()).await?;
         let Self { coordinator, size_bytes, .. } = &self;
         let (mut proposer, version, dating) = coordinator.prepare_if(&key, condition).await?;
         let attributes =
@@ -273,7 +274,7 @@ impl Put {
     /// is marked behind.
     pub async fn commit(mut self, etag: [u8; 16], metadata: Bytes) -> Result<ObjectInfo, Error> {
         let _waiting = self.waits();
-        let (key, body) = self.finish().await?;
+        let (key, body) = self.finish(metadata.len()).await?;
         let Self { coordinator, size_bytes, .. } = &self;
         if Parsed::of(&key).is_some_and(|parsed| parsed.kind == Kind::Part) {
             return Box::pin(coordinator.write_part(&key, etag, metadata, body, *size_bytes)).await;

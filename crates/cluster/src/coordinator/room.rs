@@ -19,23 +19,41 @@ use crate::route::{Route, Seat};
 use crate::{Coordinator, Error};
 
 impl Coordinator {
-    /// Fails if a put of `size_bytes` to `key` should be refused for lack of room.
+    /// Fails if a put to `key` should be refused for lack of room.
     pub(super) async fn require_room(
+        self: &Arc<Self>,
+        key: &Key,
+        body_bytes: u64,
+        metadata_bytes: usize,
+    ) -> Result<(), Error> {
+        // A streamed body is taken in before its key is known.
+        let replaces = (body_bytes <= self.node.config.window_bytes).then(|| key.clone());
+        let size_bytes = body_bytes + metadata_bytes as u64;
+        self.poll_members(key, Op::Room { size_bytes, replaces }, false).await
+    }
+
+    /// The same for a claim that links so many bytes. Nothing is streamed, so this alone finds out in
+    /// time that a long one does not fit on members that are far from full.
+    pub(super) async fn require_room_to_link(
         self: &Arc<Self>,
         key: &Key,
         size_bytes: u64,
     ) -> Result<(), Error> {
+        let is_long = size_bytes > self.node.config.window_bytes;
+        self.poll_members(key, Op::Room { size_bytes, replaces: None }, is_long).await
+    }
+
+    /// Puts `ask` to the members of `key` if one is nearly full, or `always`.
+    async fn poll_members(self: &Arc<Self>, key: &Key, ask: Op, always: bool) -> Result<(), Error> {
         let Ok(route) = self.node.route(key) else { return Ok(()) };
         // One that has been given up is being replaced, and need never catch up.
         let counts =
             |&seat: &Seat| seat < REPLICAS && route.disks[seat].presence != Presence::GivenUp;
         let members = || route.seats().filter(counts);
-        if !members().any(|seat| self.node.health.is_nearly_full(route.disks[seat].disk)) {
+        let is_nearly_full = |seat: Seat| self.node.health.is_nearly_full(route.disks[seat].disk);
+        if !always && !members().any(is_nearly_full) {
             return Ok(());
         }
-        // A streamed body is taken in before its key is known.
-        let replaces = (size_bytes <= self.node.config.window_bytes).then(|| key.clone());
-        let ask = Op::Room { size_bytes, replaces };
         let ask_all = |asks_tripped: bool| {
             let (route, ask) = (&route, &ask);
             join_all(

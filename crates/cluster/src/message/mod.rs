@@ -63,7 +63,10 @@ impl Call {
         let links = matches!(
             op,
             Op::Commit {
-                content: Content::Object { body: Source::Parts(..) | Source::Shared(..), .. },
+                content: Content::Object {
+                    body: Source::Parts(..) | Source::Shared(..) | Source::Retagged(..),
+                    ..
+                },
                 ..
             }
         );
@@ -125,7 +128,7 @@ pub(crate) enum Op {
     Renew { lease: LeaseId },
     /// How long the first window of a get would wait. Gives [`Reply::Queue`].
     Queue,
-    /// Whether a put of this size would fit, in place of what it `replaces`. Gives [`Reply::Room`].
+    /// Whether a body and metadata of this size would fit, in place of what it `replaces`. Gives [`Reply::Room`].
     Room { size_bytes: u64, replaces: Option<Key> },
     /// The next bytes of a streamed put, the first of which begin it. Gives [`Reply::Done`].
     Append {
@@ -223,6 +226,9 @@ pub(crate) enum Source {
     Nothing,
     /// It had this many bytes, and no disk has them all. Only for a hand-over.
     Lost(u64),
+    /// Like `Shared`, of an object of this many bytes that is given other tags. It needs room as a
+    /// put of the object would: a member that misses it must copy all of it.
+    Retagged(Box<(Key, Version)>, u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -54,7 +54,7 @@ impl Replica {
 }
 
 impl Handler<'_> {
-    /// Refuses a body of `size_bytes` that would use the headroom. What idle uploads hold counts as
+    /// Refuses `size_bytes` that would use the headroom. What idle uploads hold counts as
     /// free, but is taken from them only for bytes that have come, by [`Replica::make_room`].
     pub(super) fn require_room(&self, size_bytes: u64) -> Result<(), Refusal> {
         let store = &self.replica.store;
@@ -67,16 +67,17 @@ impl Handler<'_> {
         (shortfall == 0 || shortfall <= idle_bytes()).then_some(()).ok_or(Refusal::Full)
     }
 
-    /// The same, but an overwrite that is no longer than the value before takes no room for good.
-    /// Nor, therefore, does a commit that is sent again.
+    /// The same, but an overwrite takes no room for good if its body and metadata together are no
+    /// longer than those before. Nor, therefore, does a commit that is sent again.
     pub(super) async fn require_room_to_replace(
         &self,
         key: &Key,
         size_bytes: u64,
     ) -> Result<(), Refusal> {
         let Err(refusal) = self.require_room(size_bytes) else { return Ok(()) };
-        let before = self.replica.store.stat(key.clone()).await?;
-        before.is_some_and(|stat| stat.size_bytes() >= size_bytes).then_some(()).ok_or(refusal)
+        let before = self.replica.store.open(key.clone()).await?.ok_or(refusal)?;
+        let freed_bytes = before.stat().size_bytes() + before.metadata_bytes()?;
+        (freed_bytes >= size_bytes).then_some(()).ok_or(refusal)
     }
 
     pub(super) async fn room_for(&self, size_bytes: u64, replaces: Option<Key>) -> Response {

@@ -128,6 +128,7 @@ impl Handler<'_> {
             self.write(&key, version, delete).await?;
             return self.replica.note_deleted_date(&key).await.map(|()| Reply::Done);
         };
+        let metadata_bytes = metadata.len() as u64;
         let header = Header { key: key.clone(), version, attributes, metadata };
         let response = match body {
             Source::Inline(blocks) => {
@@ -137,9 +138,10 @@ impl Handler<'_> {
                 {
                     return Err(Refusal::Busy);
                 }
-                if !blocks.is_empty() {
-                    self.require_room_to_replace(&key, length(&blocks)).await?;
-                    self.replica.make_room(length(&blocks));
+                let size_bytes = length(&blocks) + metadata_bytes;
+                if size_bytes > 0 {
+                    self.require_room_to_replace(&key, size_bytes).await?;
+                    self.replica.make_room(size_bytes);
                 }
                 return self.write(&key, version, |store| Some(store.put(header, blocks))).await;
             }
@@ -151,6 +153,11 @@ impl Handler<'_> {
             Source::Parts(upload, parts) => Box::pin(self.link_parts(header, &upload, parts)).await,
             Source::Shared(other) => {
                 Box::pin(self.link(header, vec![*other], Handle::link_when_full)).await
+            }
+            Source::Retagged(object, body_bytes) => {
+                self.require_room_to_replace(&key, body_bytes + metadata_bytes).await?;
+                self.replica.make_room(metadata_bytes);
+                Box::pin(self.link(header, vec![*object], Handle::link)).await
             }
             Source::Nothing => {
                 Box::pin(self.link(header, Vec::new(), Handle::link_when_full)).await

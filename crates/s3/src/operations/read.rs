@@ -146,7 +146,10 @@ impl Operations {
         headers: &HeaderMap,
     ) -> S3Result<Object> {
         let possibly_stale = allows_stale(headers)?;
-        self.coordinator.get(bucket, key, Read { range, possibly_stale }).await.or_s3_error()
+        self.coordinator
+            .get_ignoring_tags(bucket, key, Read { range, possibly_stale })
+            .await
+            .or_s3_error()
     }
 
     async fn send(

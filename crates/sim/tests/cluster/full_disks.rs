@@ -453,3 +453,62 @@ fn what_a_full_disk_missed_outlives_a_disk_that_is_destroyed_while_its_seat_move
         });
     }
 }
+
+/// Its room, which is negative beyond its capacity.
+fn free_bytes(stage: &Stage, node: NodeId) -> i64 {
+    let stats = stage.machine(node).replicas()[0].store.stats();
+    stats.capacity_bytes as i64 - stats.used_bytes as i64
+}
+
+/// Gives each of `names` long tags, and says how many were refused.
+async fn give_long_tags(stage: &Stage, names: &[String]) -> usize {
+    let mut refused = 0;
+    for name in names {
+        match stage.client(WRITER).set_long_tags(name, 400).await {
+            Err(Error::Full) => refused += 1,
+            other => assert_eq!(other, Ok(())),
+        }
+    }
+    refused
+}
+
+#[test]
+fn tags_leave_full_disks_the_room_to_get_their_votes_back() {
+    holds(async |stage| {
+        for node in [A, B, C] {
+            fill(&stage, node, 120_000).await;
+        }
+        let stored = put_until_full(&stage, 100).await;
+        let before = free_bytes(&stage, A);
+        let refused = give_long_tags(&stage, &stored).await;
+        assert!(free_bytes(&stage, A) > before / 2, "tags have used the headroom");
+        assert!(refused > 0);
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        stage.until_whole().await?;
+        get_and_delete(&stage, &stored[1..]).await;
+        assert_eq!(give_long_tags(&stage, &stored[..1]).await, 0, "there is room again");
+        Ok(())
+    });
+}
+
+#[test]
+fn tags_go_on_without_one_full_disk_and_leave_it_room_for_read_repairs() {
+    holds(async |stage| {
+        let names = Vec::from_iter((0..100).map(|number| format!("tagged-{number}")));
+        for name in &names {
+            stage.client(WRITER).put(name, 100).await.expect("there is room");
+        }
+        let headroom_bytes = 4 * stage.layout.config.window_bytes;
+        fill(&stage, C, headroom_bytes).await;
+        let rounds = stage.hold_rounds(C);
+        assert_eq!(give_long_tags(&stage, &names).await, 0, "A and B have ample room");
+        let on_c = stage.machine(C).drives()[0].contents().autopsy();
+        let step = |name: &String| on_c.stat(&stage.store_key(name)).map(|it| it.version.step);
+        // A claim that a change of epoch interrupts is finished on every member.
+        let tagged = names.iter().filter(|it| step(it) != Some(0)).count();
+        assert!(tagged < 5, "the tags of {tagged} objects have used the headroom");
+        unfill(&stage, C).await;
+        drop(rounds);
+        Ok(())
+    });
+}
