@@ -90,6 +90,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [ListParts shows an upload that has ended as open, with parts missing](list-parts-shows-an-ended-upload.md) | fixed |
 | [Old tags are served from a partition that comes into doubt during the read](old-tags-from-a-doubted-partition.md) | fixed |
 | [A restored disk drops its tombstones before it has caught up, and deleted values return](restored-disk-drops-tombstones.md) | fixed |
+| [`status` shows a disk that refuses puts as 73% used](status-understates-how-full-a-disk-is.md) | fixed |
 | [`accept-survivors` gives up writes that are on attached disks](survivors-accepted-beside-attached-disks.md) | fixed |
 | [A value comes back after its delete, when the floor stops between two epochs](value-returns-after-a-failed-delete.md) | fixed |
 | [`status` says that no disk is up while healthy disks are handing over](wrong-advice-during-a-rebuild.md) | fixed |
@@ -137,6 +138,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`accept-survivors` says that it has accepted, and the partition is in doubt again at once](an-acceptance-is-undone-by-a-round.md) | fixed |
 | [A node freezes while nobody reads its log](blocked-log.md) | fixed |
 | [Conditional writes of two unrelated keys make each other fail](conditional-writes-of-two-keys-collide.md) | fixed |
+| [Deletes of absent keys use up the headroom, and after a power cut keys can be neither read nor deleted](deletes-of-absent-keys-fill-the-headroom.md) | fixed |
 | [The embedded registry stops for good after its disk was full](embedded-registry-stops.md) | fixed |
 | [With etcd over its quota `status` says "whole", and healthy disks are given up afterwards](etcd-over-its-quota.md) | fixed |
 | [Once every node has a new address, no command works](every-node-at-a-new-address.md) | fixed |

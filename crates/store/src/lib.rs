@@ -49,3 +49,4 @@ pub use pending::Pending;
 pub use policy::{Policy, Watermarks};
 pub use scheduler::IoStats;
 pub use stats::{Fill, Stats};
+pub use tuning::entry_bytes;

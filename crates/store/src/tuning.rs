@@ -15,6 +15,12 @@ pub const RESERVED_EXTENTS: u32 = 15;
 pub const INDEX_WEIGHT: u64 = 5;
 /// What the index holds for a small object, beside its key.
 pub const VALUE_BYTES: u64 = 64;
+
+/// About how much of the capacity an entry for `key` takes, apart from any body and metadata.
+pub fn entry_bytes(key: &[u8]) -> u64 {
+    INDEX_WEIGHT * (key.len() as u64 + VALUE_BYTES)
+}
+
 /// The low watermark lies this share of the disk above the reserve, as a larger index takes longer
 /// to search for the owners of a victim's chunks.
 pub const WATERMARK_SHARE: u32 = 256;

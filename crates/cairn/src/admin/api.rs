@@ -234,7 +234,7 @@ pub struct DiskStatus {
     pub problem: Option<String>,
     /// How many it holds, or is joining.
     pub partitions: usize,
-    /// `None` unless it serves.
+    /// What counts against its capacity, the index included; `None` unless it serves.
     pub used_bytes: Option<u64>,
     /// What it can hold; `None` unless it serves.
     pub capacity_bytes: Option<u64>,

@@ -46,7 +46,7 @@ pub struct LocalDisk {
     pub stats: Option<Stats>,
     #[serde(skip)]
     pub usage: Option<Usage>,
-    /// What is live on it, and what may be.
+    /// What counts against its capacity, and that capacity.
     pub fill_bytes: Option<(u64, u64)>,
     pub scrubbed_percent: Option<u8>,
 }
@@ -188,7 +188,7 @@ impl Daemon {
                 path,
                 usage: device.as_ref().ok().and_then(|device| device.upgrade()?.usage()),
                 problem: stats.is_none().then(|| device.err().unwrap_or_else(|| state.to_string())),
-                fill_bytes: stats.as_ref().map(|stats| (stats.live_bytes, stats.capacity_bytes)),
+                fill_bytes: stats.as_ref().map(|stats| (stats.used_bytes, stats.capacity_bytes)),
                 scrubbed_percent: stats.as_ref().and_then(|stats| stats.scrubbed_percent),
                 stats,
             }

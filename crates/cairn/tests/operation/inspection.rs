@@ -34,6 +34,18 @@ fn locate_names_three_disks_and_what_each_holds() {
 }
 
 #[test]
+fn status_counts_the_index_as_used_as_admission_does() {
+    let cluster = Cluster::dev(&["--disks", "1"]);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    (0..20).for_each(|number| s3.put(&format!("{number:k<1000}"), b"").unwrap());
+    cluster.wait_for_status("each byte of a key counts five times", |status| {
+        let mut disks = status.nodes.iter().flat_map(|node| &node.disks);
+        disks.all(|disk| disk.used_bytes >= Some(20 * 1000 * 5))
+    });
+}
+
+#[test]
 fn a_stopped_disk_is_checked_and_exported_without_being_changed() {
     let mut cluster = Cluster::dev(&["--disks", "1"]);
     let s3 = cluster.s3(0, "photos");

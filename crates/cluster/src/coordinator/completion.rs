@@ -12,7 +12,7 @@ use cairn_store::{Key, Version};
 use super::claim::{Claim, Ending, Proposer, Replaced, Write};
 use super::quorum_read::Goal;
 use super::reserve::Author;
-use crate::message::Source;
+use crate::message::{EntryFor, Source};
 use crate::{Condition, Coordinator, Error, ObjectInfo, UploadId, key};
 
 /// The parts that a client has listed, each by number and ETag.
@@ -68,6 +68,12 @@ impl Coordinator {
             Some(record) => proposer.settle_disputed_upload(record).await?,
             None => _ = finding.certain(false)?.ok_or(Error::NoSuchUpload)?,
         }
+        let freed_bytes = async {
+            // Parts that cannot be listed must not keep their room.
+            let parts = self.parts(&upload, 0, usize::from(u16::MAX)).await;
+            Ok(parts.map_or(u64::MAX, |parts| parts.iter().map(|(_, it)| it.size_bytes).sum()))
+        };
+        Box::pin(self.require_room_for_claim(&key, EntryFor::Ending, freed_bytes)).await?;
         let ends = Some(Ending { upload: id, replaces: None });
         let claim = Claim { write: None, ends, body: Source::Nothing, size_bytes: 0 };
         proposer.propose(claim).await?;
@@ -98,6 +104,11 @@ impl Coordinator {
             let found = self.find_parts(&upload, parts).await;
             self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
             let (versions, sizes) = found?;
+            let size_bytes = sizes.iter().sum();
+            // Too few larger uploads fit on a disk for their entries to fill its headroom.
+            if size_bytes < self.node.config.min_part_bytes {
+                self.require_room_for_entry(&key, EntryFor::Ending).await?;
+            }
             let (replaces, (version, dating)) = match condition {
                 Some(condition) => {
                     let finding = proposer.read_key().await?;
@@ -119,7 +130,6 @@ impl Coordinator {
             };
             let attributes =
                 self.attributes_of_claim(etag, count, dating.date_ms(&self.node).await);
-            let size_bytes = sizes.iter().sum();
             let write = Some(Write { version, object: Some((attributes, metadata(sizes))) });
             let body = Source::Parts(upload.clone(), versions);
             let ends = Some(Ending { upload: id, replaces: Some(replaces) });

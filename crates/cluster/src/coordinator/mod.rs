@@ -58,6 +58,8 @@ pub struct Coordinator {
     pub(crate) long_rounds: Budget,
     /// For finding the parts of uploads that have ended, which no client waits for.
     part_searches: Semaphore,
+    /// The room that the tombstones of the deletes under way may take.
+    tombstone_bytes: Semaphore,
 }
 
 impl Coordinator {
@@ -66,6 +68,7 @@ impl Coordinator {
         Arc::new(Self {
             long_rounds: Budget::new(node.config.transfer_bytes / 8),
             part_searches: Semaphore::new(multipart::SEARCHES_AT_ONCE),
+            tombstone_bytes: Semaphore::new(room::TOMBSTONE_BYTES_AT_ONCE),
             pending_records: Default::default(),
             next_complaint: Mutex::default(),
             node,

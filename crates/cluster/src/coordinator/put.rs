@@ -15,7 +15,7 @@ use super::commit::Resend;
 use super::conditional::next_step;
 use super::put_stream::PutStream;
 use crate::key::{self, Kind, Parsed, Tagged};
-use crate::message::{Content, Source, length};
+use crate::message::{Content, EntryFor, Source, length};
 use crate::policy::Share;
 use crate::{Condition, Coordinator, Error, Instant, ObjectInfo};
 
@@ -52,7 +52,10 @@ impl Coordinator {
     /// Writes a tombstone, whether or not the key has a value: replicas that agree that it has
     /// none may be about to be lost, and the third may still hold one. Gives its version.
     pub async fn delete(self: &Arc<Self>, bucket: &Bucket, name: &str) -> Result<Version, Error> {
-        Ok(self.write(&key::object(bucket, name)?, Content::Tombstone, 0).await?.0)
+        let key = key::object(bucket, name)?;
+        let _turn = self.turn_to_delete(&key).await?;
+        self.require_room_for_entry(&key, EntryFor::Absence).await?;
+        Ok(self.write(&key, Content::Tombstone, 0).await?.0)
     }
 
     pub(crate) async fn erase(self: &Arc<Self>, key: &Key) -> Result<(), Error> {

@@ -5,20 +5,42 @@
 //! for the deletes that make room. So a full member is left behind only while the others have ample
 //! room. Members say in their answers to commits when they are nearly full, and until one has,
 //! nobody is asked.
+//!
+//! A delete that frees no room is a put in this respect: its tombstone, or that of its claim, is one
+//! more entry on every member until the next seal.
 
 use std::sync::Arc;
 
 use cairn_map::{Presence, REPLICAS};
-use cairn_store::Key;
-use futures::future::join_all;
+use cairn_store::{Key, entry_bytes};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::SemaphorePermit;
 
-use crate::message::{Op, Refusal, Reply, Room};
+use super::quorum_read::Goal;
+use crate::key::{self, Kind};
+use crate::message::{EntryFor, Op, Refusal, Reply, Room};
 use crate::policy::Cost;
 use crate::retry::Verdict;
 use crate::route::{Route, Seat};
 use crate::{Coordinator, Error};
 
+/// Deletes come by the thousand, and all that are under way count on the same free room. So a
+/// coordinator has only so much under way: some 900 tombstones of short keys, or 100 of the longest.
+pub(super) const TOMBSTONE_BYTES_AT_ONCE: usize = 512 << 10;
+
 impl Coordinator {
+    /// To be held from before a delete of `key` asks for room until it has been written.
+    pub(super) async fn turn_to_delete(&self, key: &Key) -> Result<SemaphorePermit<'_>, Error> {
+        let bytes = entry_bytes(key) as u32;
+        if let Ok(turn) = self.tombstone_bytes.try_acquire_many(bytes) {
+            return Ok(turn);
+        }
+        let turn = self.tombstone_bytes.acquire_many(bytes);
+        let turn = self.node.env.runtime.within(self.node.config.quorum_timeout, turn).await;
+        turn.and_then(Result::ok).ok_or(Error::Overloaded)
+    }
+
     /// Fails if a put to `key` should be refused for lack of room.
     pub(super) async fn require_room(
         self: &Arc<Self>,
@@ -43,22 +65,63 @@ impl Coordinator {
         self.poll_members(key, Op::Room { size_bytes, replaces: None }, is_long).await
     }
 
+    /// Fails if `key` has no object to replace, and there is no room for one more entry.
+    pub(super) async fn require_room_for_entry(
+        self: &Arc<Self>,
+        key: &Key,
+        purpose: EntryFor,
+    ) -> Result<(), Error> {
+        let ask = Op::RoomForEntry { key: key.clone(), purpose };
+        let Err(refusal) = self.poll_members(key, ask, false).await else { return Ok(()) };
+        // The members that have the object may only have been slow to say so.
+        match self.read_quorum(key, Goal::Stat).await {
+            Ok(finding) => finding.holding.and_then(|it| it.object).map(drop).ok_or(refusal),
+            Err(Error::Damaged) => Ok(()),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// The same for a claim on `key`, unless it frees as much as it takes. `freed_bytes` is awaited
+    /// only if room is short.
+    pub(super) async fn require_room_for_claim(
+        self: &Arc<Self>,
+        key: &Key,
+        purpose: EntryFor,
+        freed_bytes: impl Future<Output = Result<u64, Error>>,
+    ) -> Result<(), Error> {
+        let is_short = self.node.route(key).is_ok_and(|it| self.has_a_nearly_full_member(&it));
+        if !is_short || freed_bytes.await? >= entry_bytes(key) {
+            return Ok(());
+        }
+        self.require_room_for_entry(&key::as_kind(key, Kind::Claim), purpose).await
+    }
+
+    fn has_a_nearly_full_member(&self, route: &Route) -> bool {
+        members(route).any(|seat| self.node.health.is_nearly_full(route.disks[seat].disk))
+    }
+
     /// Puts `ask` to the members of `key` if one is nearly full, or `always`.
     async fn poll_members(self: &Arc<Self>, key: &Key, ask: Op, always: bool) -> Result<(), Error> {
         let Ok(route) = self.node.route(key) else { return Ok(()) };
-        // One that has been given up is being replaced, and need never catch up.
-        let counts =
-            |&seat: &Seat| seat < REPLICAS && route.disks[seat].presence != Presence::GivenUp;
-        let members = || route.seats().filter(counts);
-        let is_nearly_full = |seat: Seat| self.node.health.is_nearly_full(route.disks[seat].disk);
-        if !always && !members().any(is_nearly_full) {
+        if !always && !self.has_a_nearly_full_member(&route) {
             return Ok(());
         }
+        Box::pin(self.poll(&route, ask)).await
+    }
+
+    async fn poll(self: &Arc<Self>, route: &Route, ask: Op) -> Result<(), Error> {
         let ask_all = |asks_tripped: bool| {
-            let (route, ask) = (&route, &ask);
-            join_all(
-                members().map(move |it| self.ask_for_room(route, it, ask.clone(), asks_tripped)),
-            )
+            let ask_one = |seat| self.ask_for_room(route, seat, ask.clone(), asks_tripped);
+            let mut asked = FuturesUnordered::from_iter(members(route).map(ask_one));
+            async move {
+                let mut answers = Vec::new();
+                while !answers.contains(&Ok(Room::Needless))
+                    && let Some(answer) = asked.next().await
+                {
+                    answers.push(answer);
+                }
+                answers
+            }
         };
         let mut answers = ask_all(false).await;
         // A breaker says whom not to wait for, and is no reason to refuse. So only a put that hangs on
@@ -69,6 +132,9 @@ impl Coordinator {
         }
         if is_enough(&answers) {
             return Ok(());
+        }
+        if answers.contains(&Ok(Room::Exhausted)) {
+            return Err(Error::Full);
         }
         let mut verdict = Verdict::default();
         answers.into_iter().filter_map(Result::err).for_each(|refusal| verdict.note(refusal));
@@ -91,8 +157,10 @@ impl Coordinator {
             answer = self.node.env.runtime.within(self.node.config.behind_after, asked).await;
         }
         match answer {
+            Some(Ok(Reply::Room(Room::Needless))) => Ok(Room::Needless),
             Some(Ok(Reply::Room(room))) => {
-                self.node.health.set_nearly_full(disk, room == Room::NearlyFull);
+                let is_nearly_full = matches!(room, Room::NearlyFull | Room::Exhausted);
+                self.node.health.set_nearly_full(disk, is_nearly_full);
                 Ok(room)
             }
             Some(Err(refusal @ (Refusal::Full | Refusal::TooLarge))) => Err(refusal),
@@ -102,8 +170,14 @@ impl Coordinator {
     }
 }
 
-/// Whether every member has room, or most have ample room.
+/// One that has been given up is being replaced, and need never catch up.
+fn members(route: &Route) -> impl Iterator<Item = Seat> {
+    route.seats().filter(|&seat| seat < REPLICAS && route.disks[seat].presence != Presence::GivenUp)
+}
+
+/// Whether no room is needed, or every member has room, or most have ample room.
 fn is_enough(answers: &[Result<Room, Refusal>]) -> bool {
     let ample = answers.iter().filter(|&&room| room == Ok(Room::Ample)).count();
-    answers.iter().all(Result::is_ok) || ample > REPLICAS / 2
+    let fits = answers.iter().all(Result::is_ok) || ample > REPLICAS / 2;
+    answers.contains(&Ok(Room::Needless)) || (fits && !answers.contains(&Ok(Room::Exhausted)))
 }

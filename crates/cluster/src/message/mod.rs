@@ -130,6 +130,8 @@ pub(crate) enum Op {
     Queue,
     /// Whether a body and metadata of this size would fit, in place of what it `replaces`. Gives [`Reply::Room`].
     Room { size_bytes: u64, replaces: Option<Key> },
+    /// Whether an entry for `key` would fit in the headroom. Gives [`Reply::Room`].
+    RoomForEntry { key: Key, purpose: EntryFor },
     /// The next bytes of a streamed put, the first of which begin it. Gives [`Reply::Done`].
     Append {
         lease: LeaseId,
@@ -606,6 +608,19 @@ pub(crate) enum Room {
     Scarce,
     /// Less than its headroom again. It should be asked before each put.
     NearlyFull,
+    /// An entry needs none, as it replaces an object.
+    Needless,
+    /// So little that an entry must not be added, however much the other members have.
+    Exhausted,
+}
+
+/// Why a client adds an entry, which decides how much of the headroom it may use.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum EntryFor {
+    /// To delete a key that has no object. There is no end to those.
+    Absence,
+    /// To end an upload, or delete an object on a condition, where that frees less than it takes.
+    Ending,
 }
 
 /// For each change, whether it was made.

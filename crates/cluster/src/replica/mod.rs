@@ -210,6 +210,9 @@ impl Handler<'_> {
             Op::Room { size_bytes, replaces } => {
                 Box::pin(self.room_for(size_bytes, replaces)).await?
             }
+            Op::RoomForEntry { key, purpose } => {
+                Box::pin(self.room_for_entry(key, purpose)).await?
+            }
             Op::Append { lease, size_bytes, offset, home, blocks } => {
                 Box::pin(self.append(lease, size_bytes, offset, home, blocks)).await?
             }

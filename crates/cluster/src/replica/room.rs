@@ -2,7 +2,8 @@
 //!
 //! A disk must be able to copy what it has missed: a get may have to write a value back to it, and
 //! after a crash it has no vote until it has caught up. So puts stop short of its capacity, and
-//! leave *headroom*. Rounds may use half of that, and read repairs and small records all of it.
+//! leave *headroom*. Clients' deletes that free nothing may use less than half of that, rounds half,
+//! and read repairs and the deletes that make room all of it.
 //!
 //! Slow clients hold room too: a get that of an object which has been replaced, and an upload what
 //! it has sent. Once their leases are idle, they keep it only while nobody else needs it.
@@ -11,7 +12,7 @@ use cairn_store::Key;
 
 use super::{Handler, Replica};
 use crate::Config;
-use crate::message::{LeaseId, Refusal, Reply, Response, Room};
+use crate::message::{EntryFor, LeaseId, Refusal, Reply, Response, Room};
 
 /// The headroom is one part in so many of the capacity, or else so many windows.
 const HEADROOM_SHARE: u64 = 50;
@@ -86,6 +87,27 @@ impl Handler<'_> {
             None => self.require_room(size_bytes)?,
         }
         Ok(Reply::Room(self.room()))
+    }
+
+    /// Only advice to a coordinator. The commit of a tombstone is taken regardless, since the key may
+    /// have an object that this disk has missed.
+    pub(super) async fn room_for_entry(&self, key: Key, purpose: EntryFor) -> Response {
+        let held = self.replica.store.stat(key).await?;
+        let eighth_bytes = self.replica.headroom_bytes(&self.node.config) / 8;
+        let has_used = |eighths| self.replica.shortfall(0) > eighths * eighth_bytes;
+        let allowed_eighths = match purpose {
+            EntryFor::Absence => 1,
+            EntryFor::Ending => 3,
+        };
+        if held.is_none() && has_used(allowed_eighths) {
+            self.replica.make_room(0);
+        }
+        match held {
+            Some(held) if held.object.is_some() => Ok(Reply::Room(Room::Needless)),
+            None if has_used(6) => Ok(Reply::Room(Room::Exhausted)),
+            None if has_used(allowed_eighths) => Err(Refusal::Full),
+            _ => Ok(Reply::Room(self.room())),
+        }
     }
 
     /// Adds to the answer to a commit that this disk is nearly full, if it is.

@@ -139,10 +139,8 @@ impl Handler<'_> {
                     return Err(Refusal::Busy);
                 }
                 let size_bytes = length(&blocks) + metadata_bytes;
-                if size_bytes > 0 {
-                    self.require_room_to_replace(&key, size_bytes).await?;
-                    self.replica.make_room(size_bytes);
-                }
+                self.require_room_to_replace(&key, size_bytes).await?;
+                self.replica.make_room(size_bytes);
                 return self.write(&key, version, |store| Some(store.put(header, blocks))).await;
             }
             Source::Streamed(lease) => {

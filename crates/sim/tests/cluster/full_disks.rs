@@ -512,3 +512,19 @@ fn tags_go_on_without_one_full_disk_and_leave_it_room_for_read_repairs() {
         Ok(())
     });
 }
+
+#[test]
+fn deletes_of_absent_keys_leave_full_disks_the_room_to_get_their_votes_back() {
+    holds(async |stage| {
+        fill_unequally(&stage).await;
+        let stored = put_until_full(&stage, 1000).await;
+        for name in (0..150).map(|number| format!("{number:k<200}")) {
+            let delete = stage.client(WRITER).delete(&name).await;
+            assert!(matches!(delete, Ok(()) | Err(Error::Full)), "{delete:?}");
+        }
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        stage.until_whole().await?;
+        get_and_delete(&stage, &stored).await;
+        Ok(())
+    });
+}

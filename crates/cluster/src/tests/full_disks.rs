@@ -1,0 +1,181 @@
+//! What frees no room leaves rounds their half of the headroom. What frees room goes on.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cairn_store::{Attributes, Block, Header, Version};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::stage::{Stage, WINDOW, body};
+use super::world::Fate;
+use crate::{Error, UploadId, key};
+
+const MEMBERS: [u32; 3] = [1, 2, 3];
+
+fn long_name(number: usize) -> String {
+    format!("{number:k<200}")
+}
+
+impl Stage {
+    fn headroom_bytes(&self) -> u64 {
+        self.store(1).capacity_bytes() / 50
+    }
+
+    /// Fills `disks` as other partitions would, until no more than `free_bytes` are left.
+    async fn fill_to(&self, disks: &[u32], free_bytes: u64) {
+        for store in disks.iter().map(|&disk| self.store(disk)) {
+            while let left_bytes @ 1.. = store.free_bytes().saturating_sub(free_bytes) {
+                let header = Header {
+                    key: key::local(&left_bytes.to_be_bytes()),
+                    version: Version::default(),
+                    attributes: Attributes::default(),
+                    metadata: Bytes::new(),
+                };
+                let blocks = Block::split(body(0, (left_bytes / 2).min(20_000) as usize));
+                if store.put(header, blocks.collect()).await.is_err() {
+                    break;
+                }
+            }
+        }
+    }
+
+    /// Makes `request` for each of 200 long names. Some must be refused, and no member left short.
+    async fn flood<T>(&self, request: impl AsyncFn(usize, &str) -> Result<T, Error>) {
+        self.fill_to(&MEMBERS, self.headroom_bytes()).await;
+        let mut refusals = Vec::new();
+        for number in 0..200 {
+            refusals.extend(request(number, &long_name(number)).await.err());
+        }
+        sleep(Duration::from_secs(1)).await;
+        for free_bytes in MEMBERS.map(|disk| self.store(disk).free_bytes()) {
+            assert!(free_bytes > self.headroom_bytes() / 2, "only {free_bytes} bytes are left");
+        }
+        assert!((1..200).contains(&refusals.len()), "{} were refused", refusals.len());
+        assert!(refusals.iter().all(|it| *it == Error::Full), "{refusals:?}");
+    }
+
+    async fn upload_of(&self, name: &str, part_bytes: Option<usize>) -> UploadId {
+        let id = self.client.create_upload(&self.bucket, name, Bytes::new()).await.unwrap();
+        if let Some(size) = part_bytes {
+            let put = self.client.put_part(&self.bucket, name, id, 1, size as u64);
+            let mut put = put.await.unwrap();
+            put.write(body(1, size)).await.unwrap();
+            put.commit([1; 16], Bytes::new()).await.unwrap();
+        }
+        id
+    }
+
+    async fn many_uploads(&self, part_bytes: Option<usize>) -> Vec<UploadId> {
+        let mut ids = Vec::new();
+        for number in 0..200 {
+            ids.push(self.upload_of(&long_name(number), part_bytes).await);
+        }
+        ids
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_of_absent_keys_stop_short_of_rounds_and_of_all_that_is_real() {
+    let stage = Stage::new().await;
+    let Stage { client, bucket, .. } = &stage;
+    for name in ["plain", "conditional"] {
+        stage.put(name, &body(1, 1)).await.unwrap();
+    }
+    let upload = stage.upload_of("aborted", None).await;
+    stage.flood(async |_, name| client.delete(bucket, name).await).await;
+    assert_eq!(client.delete_if(bucket, "absent", &|_| true).await, Err(Error::Full));
+    client.delete(bucket, &long_name(0)).await.expect("it has a tombstone already");
+    client.delete_if(bucket, "conditional", &|_| true).await.unwrap();
+    client.abort_upload(bucket, "aborted", upload).await.unwrap();
+    client.delete(bucket, "plain").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn conditional_deletes_that_free_less_than_their_claims_take_stop_short_of_rounds() {
+    let stage = Stage::new().await;
+    for number in 0..200 {
+        stage.put(&long_name(number), &body(1, 1)).await.unwrap();
+    }
+    stage.flood(async |_, name| stage.client.delete_if(&stage.bucket, name, &|_| true).await).await;
+    stage.client.delete(&stage.bucket, &long_name(199)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn aborts_of_empty_uploads_stop_short_of_rounds() {
+    let stage = Stage::new().await;
+    let ids = stage.many_uploads(None).await;
+    stage
+        .flood(async |at, name| stage.client.abort_upload(&stage.bucket, name, ids[at]).await)
+        .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn completions_of_tiny_uploads_stop_short_of_rounds() {
+    let stage = Stage::new().await;
+    let (Stage { client, bucket, .. }, ids) = (&stage, stage.many_uploads(Some(1)).await);
+    let complete = async |at: usize, name: &str| {
+        let parts = [(1, [1; 16])];
+        client.complete_upload(bucket, name, ids[at], &parts, [0; 16], |_| Bytes::new()).await
+    };
+    stage.flood(complete).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_with_no_room_at_all_takes_every_delete_that_frees_some() {
+    let stage = Stage::new().await;
+    let Stage { client, bucket, .. } = &stage;
+    stage.put("conditional", &body(1, WINDOW)).await.unwrap();
+    let upload = stage.upload_of("aborted", Some(WINDOW)).await;
+    stage.put("first", &body(1, 1)).await.unwrap();
+    stage.down(&[3]);
+    stage.put("missed", &body(1, 1)).await.unwrap();
+    stage.fill_to(&MEMBERS, 0).await;
+    stage.down(&[]);
+    client.delete(bucket, "first").await.unwrap();
+    stage.down(&[1]);
+    client.delete(bucket, "missed").await.expect("the second has it, and the third makes a quorum");
+    stage.obstruct(&MEMBERS.map(|node| (node, "Room", Fate::Ignored)));
+    client.delete_if(bucket, "conditional", &|_| true).await.unwrap();
+    client.abort_upload(bucket, "aborted", upload).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_is_deleted_though_no_member_says_in_time_that_it_has_it() {
+    let stage = Stage::new().await;
+    stage.fill_to(&MEMBERS, stage.headroom_bytes() * 3 / 2).await;
+    stage.put("k", &body(1, 1)).await.unwrap();
+    stage.obstruct(&MEMBERS.map(|node| (node, "Room", Fate::Ignored)));
+    stage.client.delete(&stage.bucket, "k").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_full_disk_keeps_room_for_read_repairs_from_what_has_no_bytes() {
+    let stage = Stage::new().await;
+    let Stage { client, bucket, .. } = &stage;
+    stage.fill_to(&[3], stage.headroom_bytes() / 2).await;
+    for number in 0..3 {
+        client.delete(bucket, &long_name(number)).await.expect("two have ample room");
+    }
+    for name in (3..200).map(long_name) {
+        client.delete(bucket, &name).await.ok();
+        client.create_upload(bucket, &name, Bytes::new()).await.expect("two have ample room");
+    }
+    assert!(stage.store(3).free_bytes() > stage.headroom_bytes() / 8);
+}
+
+/// All of them would be told that there is room before the first had taken any.
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_deletes_does_not_all_count_on_the_same_room() {
+    let stage = Stage::new().await;
+    stage.fill_to(&MEMBERS, 1 << 20).await;
+    for disk in MEMBERS {
+        stage.client.node.health.set_nearly_full(cairn_map::DiskId(disk), true);
+    }
+    stage.obstruct(&MEMBERS.map(|node| (node, "Commit", Fate::Ignored)));
+    let names = Vec::from_iter((0..1000).map(long_name));
+    let deletes = join_all(names.iter().map(|name| stage.client.delete(&stage.bucket, name)));
+    tokio::time::timeout(Duration::from_millis(200), deletes).await.unwrap_err();
+    let asked = stage.calls("Room").await.len() / MEMBERS.len();
+    assert!((100..500).contains(&asked), "{asked} have asked");
+}

@@ -1,0 +1,19 @@
+# Deletes of absent keys use up the headroom, and after a power cut keys can be neither read nor deleted
+
+Kind: hang or crash. Status: fixed. Found by: the independent check of the promises.
+
+**How it showed.** Three disks were filled until puts got 507. Clients deleted keys that did not exist until those got 507 too, and all nodes were killed. No disk had room to copy the tombstones
+that it lacked, so none got its vote back: 38 of 40 gets and deletes gave 503. No seal could drop the tombstones, as that needs a round.
+
+**Cause.** A client's tombstone was admitted up to the same limit as a round's. So were the claims of conditional deletes, aborts and completions, which add an entry however little they free.
+
+**Fix.** Where a member is nearly full, the coordinator asks for room for these too, and [they stop short of what rounds may use](../../docs/replication.md#full-disks). A delete goes on as soon as one member
+says that it has the object. Members still take every tombstone that they are sent, since one that has missed an object cannot tell it from an absent key. So that the answers are not out of date,
+a coordinator has no more than 512 KiB of tombstones under way. A member also checks its room for a put or a new upload that has neither body nor metadata.
+
+To answer such a delete with 204 and write nothing would be wrong: a put that failed earlier could turn up afterwards.
+
+**Test.** `deletes_of_absent_keys_leave_…` in `crates/sim/tests/cluster/full_disks.rs`, and `crates/cluster/src/tests/full_disks.rs`.
+
+**Cost.** On full disks, deletes that free less than they take get 507 sooner, or 503 while a nearly full member is away. From 96% on, each delete takes one more call to each member, of a kind that earlier builds cannot read.
+A node works on about 900 deletes at once, or 100 with the longest keys. Others wait, and get 503 if that takes too long.
