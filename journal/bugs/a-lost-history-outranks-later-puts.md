@@ -36,7 +36,7 @@ Considered: to keep the lost disk's versions from being handed over. The rebuild
 ## Test
 
 In `crates/sim/tests/cluster/registry_runs.rs`: `a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_no_put`, and the others with `undoes_no` in their names. Seven of them fail without the leap.
-`a_leap_skips_epochs_and_a_position_among_them_is_noticed` is in the contract of all registries. The first seed passes, but had already come to take another course.
+`a_leap_skips_epochs_and_a_position_among_them_is_noticed` is in the contract of all registries. The first seed passes, but had already come to take another course. `cluster` seed 209012842538858 lost a put in the same way just before the fix.
 
 Six older scenes need a second history that uses the same epochs, or that a rebuild passes over. They now turn the registry back with its memory, which makes no leap. Four of them are played with a leap as well.
 

@@ -64,7 +64,7 @@ impl Coordinator {
                 }
                 while unproven.next_if(|&id| is_quorate(&map, id, &answered)).is_some() {}
             }
-            drop(unproven);
+            drop((unproven, calls));
             map = self.latest_map().await?;
             if map.partitions().all(|(id, _)| is_quorate(&map, id, &answered)) {
                 return Ok(());

@@ -26,9 +26,9 @@ mod ratify;
 mod rebuild;
 mod vows;
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, Weak};
 
 use cairn_map::{Epoch, Map};
 use tokio::sync::Mutex;
@@ -45,6 +45,7 @@ use crate::{Instant, Node, Upkeep};
 
 /// A node's archive, and how far it is known to go.
 pub struct RestoreGuard {
+    this: Weak<Self>,
     node: Arc<Node>,
     upkeep: Upkeep,
     pub(crate) archive: Arc<MonitoredArchive>,
@@ -80,7 +81,8 @@ impl RestoreGuard {
     ) -> Arc<Self> {
         let archive =
             MonitoredArchive::new(archive, node.env.runtime.clone(), upkeep.work_timeout());
-        Arc::new(Self {
+        Arc::new_cyclic(|this| Self {
+            this: this.clone(),
             flush_notes: FlushNotes::new(archive.clone(), node.env.runtime.clone()),
             node,
             upkeep,

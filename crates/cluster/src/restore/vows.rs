@@ -5,10 +5,13 @@
 //! the whole map is what a lost registry is rebuilt from. That may lag, but is saved before anything
 //! is destroyed on the map's word, and before a disk takes keys of a partition that is new to it.
 
+use std::pin::pin;
 use std::sync::atomic::Ordering::SeqCst;
 
 use cairn_map::registry::{Position, Snapshot};
 use cairn_map::{Change, Epoch, Landmark, Map};
+use futures::channel::oneshot;
+use futures::future::{Either, select};
 
 use crate::message::Refusal;
 use crate::{Archive, RestoreGuard};
@@ -55,12 +58,25 @@ impl RestoreGuard {
     }
 
     /// Done when the archived map is of `epoch` or later.
+    ///
+    /// The save has a task of its own. The caller may be a call to the node's own disk, which its
+    /// request stops polling while it waits for something else, and must hold no lock meanwhile.
     pub(crate) async fn archive_through(&self, epoch: Epoch) -> Result<(), String> {
-        let mut archived = self.archived.lock().await;
-        if *archived < epoch {
-            self.save_map(&mut archived).await?;
+        if self.archived.try_lock().is_ok_and(|archived| *archived >= epoch) {
+            return Ok(());
         }
-        Ok(())
+        let guard = self.this.upgrade().expect("it is borrowed");
+        let (mut tell, outcome) = oneshot::channel();
+        self.node.spawn(async move {
+            let turn = pin!(guard.archived.lock());
+            let Either::Left((mut archived, _)) = select(turn, tell.cancellation()).await else {
+                return;
+            };
+            let saved =
+                if *archived < epoch { guard.save_map(&mut archived).await } else { Ok(()) };
+            tell.send(saved).ok();
+        });
+        outcome.await.unwrap_or_else(|_| Err("the node is stopping".into()))
     }
 
     /// The [leavings](Map::leavings_known_to) that `map` lacks, and the archived one may alone know of.

@@ -158,3 +158,17 @@ async fn a_node_at_the_addresses_of_others_is_not_counted_as_them() {
     let everywhere = stage.nodes[0].create_bucket("everywhere", 0, Default::default()).await;
     assert_eq!(everywhere, Err(Error::Unavailable));
 }
+
+/// A call to the node's own disk runs in its request's task, which may be waiting for something else:
+/// for its client, or for a bucket to reopen, and that takes a saved map too.
+#[tokio::test(start_paused = true)]
+async fn a_call_that_is_not_polled_does_not_keep_the_map_from_being_saved() {
+    let stage = Stage::new().await;
+    stage.nodes[1].create_bucket("new", 0, Default::default()).await.unwrap();
+    stage.announce().await;
+    let (guard, later) = (&stage.servers[0].guard, cairn_map::Epoch(u64::MAX));
+    let mut idle = std::pin::pin!(guard.archive_through(later));
+    assert!(futures::poll!(idle.as_mut()).is_pending());
+    let removal = stage.nodes[0].delete_bucket(stage.bucket.id);
+    assert_eq!(timeout(Duration::from_secs(600), removal).await, Ok(Ok(())));
+}

@@ -169,7 +169,10 @@ impl crate::Archive for Oblivion {
     }
 
     fn save(&self, _: Snapshot) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async { Ok(()) })
+        Box::pin(async {
+            tokio::task::yield_now().await;
+            Ok(())
+        })
     }
 
     fn load_vow(&self) -> BoxFuture<'_, Option<Position>> {
