@@ -18,6 +18,8 @@ Only HTTP/1.1 gets an early `200` (`s3/src/frontend.rs`).
 
 `test_http_1_0_gets_no_early_answer` in `long_copy.py`.
 
+A second tester killed the node behind nginx during renames by deltalake and pyarrow. Nothing was lost.
+
 ## Cost
 
 Over HTTP/1.0, a copy that outlasts the proxy's patience (60 s in nginx) fails with the proxy's error. Have the proxy speak HTTP/1.1.

@@ -20,6 +20,8 @@ Every late error keeps its code, and gains a note with the word `InternalError` 
 
 In `long_copy.py`: `test_a_late_error_has_the_word_that_some_clients_look_for` and `NoRoomForACopy`.
 
+A second tester paused two nodes during renames by deltalake, obstore, pyarrow and minio, and renamed onto a taken name. Nothing was lost.
+
 ## Cost
 
 One more read for a conditional copy. A client that looks at nothing but the status is still misled, as it is by Amazon's S3.

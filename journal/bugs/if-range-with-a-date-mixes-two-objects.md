@@ -18,6 +18,8 @@ Only the object's ETag lets the range stand (`s3/src/operations/conditions.rs`).
 
 `Resuming` in `unusual.py`.
 
+A second tester sent dates, lists, and weak, empty and non-ASCII tags. None got a range.
+
 ## Cost
 
 A client that resumes by date downloads the whole object again.

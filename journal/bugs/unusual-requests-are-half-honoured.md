@@ -25,8 +25,10 @@ Kind: wrong answer. Status: fixed. Found by: a tester of real clients.
 The guard reads all XML once before `s3s` does (`s3/src/guard/xml.rs`). The others are mended where they arose.
 
 Two things are left as they were. A copy without `REPLACE` keeps its source's metadata and tags whatever it sends, which is what its directive means in S3.
-And an object does not remember the numbers under which its parts were uploaded, nor the checksums of more than 16, so a repeated completion is not held to those.
-It writes nothing, and succeeds only if the object has the listed parts' bytes in the listed order.
+And an object does not remember the checksums of more than 16 parts, so a repeated completion is not held to those.
+It writes nothing, and succeeds only if the object was made of the listed parts.
+
+A second tester tried hostile XML, line breaks in overrides and forms, and altered links, and [found four more](elements-under-the-root-are-skipped.md).
 
 ## Test
 

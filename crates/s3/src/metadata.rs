@@ -41,7 +41,8 @@ const MAX_TOTAL_BYTES: usize = 8 * 1024;
 pub struct ObjectRecord {
     pub headers: StoredHeaders,
     pub checksum: Option<Checksum>,
-    /// The upload that became this object, so that completing it again can succeed again.
+    /// A fingerprint of the completion that made this object, so that repeating it can succeed
+    /// again. Earlier releases stored the upload's id.
     pub upload: Option<u128>,
 }
 

@@ -22,6 +22,29 @@ class Xml(BucketTest):
         self.assertEqual(self.delete("<Key>Ã©</Key>"), (200, None))
         self.assertEqual(self.keys(), ["é"])
 
+    def test_a_second_declaration_is_refused(self):
+        """Each would cost a pass over the whole body."""
+        xml = b'<?xml version="1.0" encoding="ascii"?>' * 2 + b"<Delete><Object><Key>k</Key></Object></Delete>"
+        self.assertEqual(Signed("POST", f"/{self.bucket}?delete", xml).send().outcome, MALFORMED)
+
+    def test_nothing_under_the_root_is_skipped(self):
+        self.put("key", Tagging="old=1")
+        upload = self.s3.create_multipart_upload(**self.at("key"))["UploadId"]
+        tag = self.s3.upload_part(**self.at("key"), UploadId=upload, PartNumber=1, Body=b"")["ETag"]
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{tag}</ETag></Part>"
+        rule = "<CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule>"
+        for method, path, root, inside in (
+            ("POST", f"/key?uploadId={upload}", "CompleteMultipartUpload", f"{part}<part/>"),
+            ("PUT", "/key?tagging", "Tagging", "<TagSet/><Tag/>"),
+            ("POST", "?delete", "Delete", "<Object><Key>key</Key></Object><object/>"),
+            ("PUT", "?cors", "CORSConfiguration", f"{rule}<CorsRule/>"),
+            ("PUT", "?acl", "AccessControlPolicy", "<AccessControlList/><Grant/>"),
+            ("PUT", "-new", "CreateBucketConfiguration", "<Tags/>"),
+        ):
+            request = Signed(method, f"/{self.bucket}{path}", f"<{root}>{inside}</{root}>".encode())
+            self.assertEqual(request.send().outcome, MALFORMED, root)
+        self.assertEqual(len(self.s3.get_object_tagging(**self.at("key"))["TagSet"]), 1)
+
     def test_a_number_is_read_to_its_end(self):
         self.put("key", b"12345")
         for size in "5e3", "5.9", "5&#46;9", "5<!-- -->.9":
@@ -67,6 +90,12 @@ class Text(BucketTest):
         self.assertEqual(Form(form).send().outcome, (204, None))
         self.assert_disposition(self.link())
 
+    def test_a_redirect_need_not_be_ascii(self):
+        field = {"success_action_redirect": "https://example.org/été"}
+        answer = Form(self.s3.generate_presigned_post(self.bucket, "key", dict(field), [field])).send()
+        self.assertEqual(answer.status, 303)
+        self.assertEqual(answer.headers["Location"].split("?")[0], "https://example.org/%C3%A9t%C3%A9")
+
     def test_a_header_in_a_query_need_not_be_ascii(self):
         request = Signed("PUT", f"/{self.bucket}/key?x-amz-meta-a={quote('ü')}")
         self.assertEqual(request.send().outcome, (200, None))
@@ -89,6 +118,22 @@ class Uploads(BucketTest):
         for lie in {"size": 99}, {"whole": wrong}, {"part": wrong}:
             self.assert_fails("NoSuchUpload", complete, **lie)
         self.assertEqual(complete(), first)
+
+    def test_a_repeated_completion_must_list_the_same_parts(self):
+        """Their ETags do not show that, since different bytes can be made to share an MD5."""
+        upload = self.at("key")
+        upload["UploadId"] = self.s3.create_multipart_upload(**upload)["UploadId"]
+        for number in 1, 2:
+            tag = self.s3.upload_part(**upload, PartNumber=number, Body=b"body")["ETag"]
+
+        def complete(number):
+            parts = {"Parts": [{"PartNumber": number, "ETag": tag}]}
+            return self.s3.complete_multipart_upload(**upload, MultipartUpload=parts)["ETag"]
+
+        first = complete(2)
+        for other in 1, 7:
+            self.assert_fails("NoSuchUpload", complete, other)
+        self.assertEqual(complete(2), first)
 
     def test_a_prefix_that_ends_in_a_zero_does_not_match_the_name_before_it(self):
         for key in "n", "n%00a":

@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, Request};
+use percent_encoding::{AsciiSet, utf8_percent_encode};
 use s3s::dto::Tagging;
 use s3s::header::{X_AMZ_ACL, X_AMZ_TAGGING};
 use s3s::post_policy::{PostPolicy, PostPolicyCondition as Condition};
@@ -153,7 +154,9 @@ impl Success {
         let places = ["success_action_redirect", "redirect"].map(|name| fields.remove(name));
         let is_url =
             |place: &String| ["http://", "https://"].iter().any(|it| place.starts_with(it));
-        let redirect = places.into_iter().flatten().find(is_url).and_then(|it| it.try_into().ok());
+        let redirect = places.into_iter().flatten().find(is_url).and_then(|place| {
+            utf8_percent_encode(&place, &AsciiSet::EMPTY).to_string().try_into().ok()
+        });
         Self { redirect, status: fields.remove("success_action_status") }
     }
 }

@@ -1,14 +1,27 @@
 //! Refusing XML that `s3s` would take for something other than what it says.
 
 use quick_xml::Reader;
-use quick_xml::events::{BytesDecl, Event};
+use quick_xml::events::{BytesDecl, BytesStart, Event};
 use s3s::{S3Error, S3Result, s3_error};
 
 /// More than any request needs.
 const MAX_DEPTH: usize = 16;
 
-/// Lists and their items. `s3s` skips all else in them, and so would erase tags that are misspelled.
-const LISTS: [(&str, &str); 2] = [("TagSet", "Tag"), ("AccessControlList", "Grant")];
+/// An element's name, and those of the elements that it may hold.
+type Container = (&'static str, &'static [&'static str]);
+
+/// The roots and the lists. `s3s` skips all else in them, and so would leave a part that is
+/// misspelled out of its object.
+const CONTAINERS: [Container; 8] = [
+    ("AccessControlList", &["Grant"]),
+    ("AccessControlPolicy", &["AccessControlList", "Owner"]),
+    ("CORSConfiguration", &["CORSRule"]),
+    ("CompleteMultipartUpload", &["Part"]),
+    ("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint"]),
+    ("Delete", &["Object", "Quiet"]),
+    ("TagSet", &["Tag"]),
+    ("Tagging", &["TagSet"]),
+];
 
 /// `s3s` reads only their leading digits, and so would take `5e3` for 5.
 const NUMBERS: [&str; 3] = ["MaxAgeSeconds", "PartNumber", "Size"];
@@ -17,28 +30,35 @@ const NUMBERS: [&str; 3] = ["MaxAgeSeconds", "PartNumber", "Size"];
 pub fn check(xml: &[u8]) -> S3Result<()> {
     let mut reader = Reader::from_reader(xml);
     reader.config_mut().expand_empty_elements = true;
-    // For each open element, the list that it is, if any.
-    let mut open: Vec<Option<(&str, &str)>> = Vec::new();
+    // For each open element, the container that it is, if any.
+    let mut open: Vec<Option<Container>> = Vec::new();
+    let mut is_declared = false;
     loop {
         match (reader.read_event().map_err(|_| malformed())?, open.last().copied().flatten()) {
             (Event::Eof, _) => return Ok(()),
-            (Event::Decl(declaration), _) => check_encoding(&declaration, xml)?,
+            // Each would cost a pass over all of `xml`.
+            (Event::Decl(_), _) if is_declared => return Err(malformed()),
+            (Event::Decl(declaration), _) => {
+                check_encoding(&declaration, xml)?;
+                is_declared = true;
+            }
             // `s3s` skips these, and so would delete `a` for the key `a<![CDATA[b]]>`.
             (Event::CData(_), _) => {
                 return Err(s3_error!(NotImplemented, "CDATA is not implemented; escape instead"));
             }
-            (Event::Start(start), Some(list)) if start.name().as_ref() != list.1.as_bytes() => {
-                return Err(not_an_item(list));
+            (Event::Start(start), Some(parent))
+                if !parent.1.iter().any(|it| is_named(&start, it)) =>
+            {
+                return Err(misplaced_in(parent));
             }
-            (Event::Text(text), Some(list)) if !text.trim_ascii().is_empty() => {
-                return Err(not_an_item(list));
+            (Event::Text(text), Some(parent)) if !text.trim_ascii().is_empty() => {
+                return Err(misplaced_in(parent));
             }
             (Event::Start(_), _) if open.len() == MAX_DEPTH => return Err(malformed()),
             (Event::Start(start), _) => {
-                let is_named = |name: &str| start.name().as_ref() == name.as_bytes();
-                match NUMBERS.into_iter().find(|name| is_named(name)) {
+                match NUMBERS.into_iter().find(|name| is_named(&start, name)) {
                     Some(name) => read_number(&mut reader, name)?,
-                    None => open.push(LISTS.into_iter().find(|(name, _)| is_named(name))),
+                    None => open.push(CONTAINERS.into_iter().find(|it| is_named(&start, it.0))),
                 }
             }
             (Event::End(_), _) => drop(open.pop()),
@@ -66,8 +86,12 @@ fn read_number(reader: &mut Reader<&[u8]>, name: &str) -> S3Result<()> {
     }
 }
 
-fn not_an_item((list, item): (&str, &str)) -> S3Error {
-    s3_error!(MalformedXML, "{list} may hold only {item} elements")
+fn is_named(element: &BytesStart<'_>, name: &str) -> bool {
+    element.name().as_ref() == name.as_bytes()
+}
+
+fn misplaced_in((name, children): Container) -> S3Error {
+    s3_error!(MalformedXML, "{name} may hold only these elements: {}", children.join(", "))
 }
 
 fn malformed() -> S3Error {

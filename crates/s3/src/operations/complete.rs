@@ -1,6 +1,6 @@
 //! Completing a multipart upload.
 
-use cairn_cluster::{ByteRange, Error, ObjectInfo};
+use cairn_cluster::{ByteRange, Error, ObjectInfo, UploadId};
 use hyper::HeaderMap;
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{
@@ -90,7 +90,8 @@ impl Operations {
             checksum = checked?;
             checksums.extend(stored.into_iter().filter_map(|part| scheme.and(part.checksum)));
         }
-        let record = ObjectRecord { headers: begun.headers, checksum, upload: Some(upload.id.0) };
+        let fingerprint = manifest.fingerprint(upload.id);
+        let record = ObjectRecord { headers: begun.headers, checksum, upload: Some(fingerprint) };
         let parts: Vec<_> = manifest.parts.iter().map(|part| (part.number, part.etag)).collect();
         let metadata = |sizes| {
             let layout = Layout::new(sizes, checksums.clone());
@@ -123,8 +124,9 @@ impl Operations {
                 outcome => outcome.or_s3_error()?,
             };
         let (record, annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
-        let is_it = record.upload == Some(upload.id.0)
-            && manifest.describes(&object.info, record.checksum.as_ref(), annex.layout);
+        let is_it =
+            [manifest.fingerprint(upload.id), upload.id.0].map(Some).contains(&record.upload)
+                && manifest.describes(&object.info, record.checksum.as_ref(), annex.layout);
         Ok(is_it.then_some((object.info, record.checksum)))
     }
 }
@@ -152,6 +154,15 @@ impl Manifest {
         let mut md5 = Md5::new();
         self.parts.iter().for_each(|part| md5.update(&part.etag));
         md5.finalize()
+    }
+
+    /// Of the upload and the parts' numbers. ETags do not tell parts apart, as two can share an MD5.
+    fn fingerprint(&self, upload: UploadId) -> u128 {
+        let mut md5 = Md5::new();
+        md5.update(&upload.0.to_be_bytes());
+        self.parts.iter().for_each(|part| md5.update(&part.number.to_be_bytes()));
+        // Half of it is enough, and every get of the object fetches it.
+        u128::from_be_bytes(md5.finalize()) >> 64
     }
 
     fn says_more_than_etags(&self) -> bool {
