@@ -68,6 +68,14 @@ impl Dating {
         {
             now_ms = time.latest_ms;
         }
+        // Answers that have waited for this node make the other clocks seem slow, and with them a
+        // sound date would seem to be in the future.
+        if self.replaced_ms > now_ms.saturating_add(SECOND_MS)
+            && own_ms > now_ms.saturating_add(SECOND_MS / 2)
+            && let Ok(time) = Box::pin(node.cluster_time()).await
+        {
+            now_ms = now_ms.max(time.earliest_ms);
+        }
         // A bound may be the date of another key, so a wild one must have no effect.
         let bound_ms = self.bounds_ms.into_iter().filter(|&it| !is_wild(it, now_ms)).max();
         let most_ms = now_ms.saturating_add(MAX_LEAD_MS - SECOND_MS);
@@ -110,12 +118,12 @@ mod tests {
     fn a_date_in_the_future_is_passed_and_a_busy_key_does_not_run_away_with_it() {
         assert_eq!(date_after(5_000, 9_000), 9_000);
         assert_eq!(date_after(9_010, 9_000), 9_010);
-        assert_eq!(date_after(17_000, 9_000) / SECOND_MS, 18);
+        assert_eq!(date_after(17_000, 9_000), 18_000 + PUSHED_MS);
         let last = (9_000..20_000).fold(17_000, date_after);
         assert_eq!(last, 19_999 + MAX_LEAD_MS);
         assert_eq!(date_after(last, 21_999), last + SECOND_MS);
         assert_eq!(date_after(last, 19_500), last);
-        assert_eq!(date_after(last, 9_000) / SECOND_MS, last / SECOND_MS + 1);
+        assert_eq!(date_after(last, 9_000), 20_000 + MAX_LEAD_MS);
         assert_eq!(date_after(LAST_DATE_MS, 9_000), LAST_DATE_MS);
     }
 

@@ -391,6 +391,30 @@ fn a_slow_conditional_put_is_not_dated_in_the_future_while_all_clocks_are_right(
     });
 }
 
+/// The voters' clocks seem slow, as their answers have waited for the coordinator.
+#[test]
+fn a_paused_conditional_put_is_not_dated_in_the_future_while_all_clocks_are_right() {
+    holds(async |stage| {
+        let ballot = stage.hold(READER, [A, B, C], "Reserve");
+        let overtake = async {
+            stage.until_caught(&ballot, 2).await?;
+            let reader = stage.machine(READER).life().expect("it runs").process;
+            reader.pause();
+            ballot.release();
+            sleep(ms(1500)).await;
+            stage.put().await?;
+            reader.resume();
+            Ok::<_, Violation>(())
+        };
+        let put = stage.client(READER).put_if(KEY, 100, Condition::Present);
+        let (put, overtaken) = futures::join!(put, overtake);
+        overtaken?;
+        put.expect("it was only paused");
+        expect_no_future_date(&stage, KEY).await;
+        Ok(())
+    });
+}
+
 #[test]
 fn a_deleted_object_dated_over_15_minutes_ahead_is_followed_by_a_later_one() {
     holds(async |stage| {
@@ -637,6 +661,26 @@ fn known_issue_a_date_over_15_minutes_ahead_that_is_crowded_out_is_followed_by_a
         restart_members(&stage).await?;
         stage.put().await?;
         expect_a_later_second(&stage, old_ms).await;
+        Ok(())
+    });
+}
+
+/// The key runs up to the limit, and is beyond it once the clocks are put right.
+#[test]
+#[should_panic(expected = "all say: it has run away")]
+fn known_issue_a_busy_key_runs_ahead_without_limit_after_clocks_go_back_a_few_seconds() {
+    holds(async |stage| {
+        put_ahead(&stage, 15 * 60 * 1000 - 5000).await?;
+        set_clocks(&stage, 5000);
+        for _ in 0..30 {
+            stage.put().await?;
+        }
+        set_clocks(&stage, 0);
+        for _ in 0..60 {
+            stage.put().await?;
+        }
+        let now_ms = stage.machine(READER).life().expect("it runs").runtime.wall_ms();
+        assert!(date_ms(&stage).await < now_ms + 15 * 60 * 1000 + 30_000, "it has run away");
         Ok(())
     });
 }
