@@ -13,3 +13,5 @@ If that happened only after its pass, nothing looked at them again.
 **Test.** `a_value_that_was_deleted_below_the_floor_does_not_come_back_with_its_bucket`, in `crates/sim/tests/cluster/backups.rs`. It fails on all 24 seeds without the fix.
 
 **Cost.** The member's pass waits for a settled member's answer about those keys too. Under a floor that a rebuilt registry took from an old map, the value is kept as before, since that member may have left.
+
+Attacked by reading only. Nothing was found.

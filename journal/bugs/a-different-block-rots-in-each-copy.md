@@ -93,3 +93,15 @@ No member listed the write, so the key read as absent after `accept-survivors`, 
 **Test.** `a_disputed_copy_with_a_gap_leaves_a_record_of_its_loss_and_its_scraps`, in `forgotten_floors.rs`.
 
 **Cost.** The key answers `PossiblyStale` until it is deleted or put again, as it would if the copy were whole.
+
+## The scraps of a long value filled a member
+
+**How it showed.** An attack on the pooling of an earlier value, on real processes. A member that was 88% full kept scraps of a 40 MiB value until it was 100% full. Every put then got 507, until that key was deleted.
+
+**Cause.** Its round had asked for room only for the lost value, which was short. And each try in a new epoch kept every block again.
+
+**Fix.** It begins only if the scraps and the whole both fit, and passes over the blocks that it has as scraps.
+
+**Test.** `a_member_does_not_fill_itself_…` and `a_member_that_tries_again_…`, in `salvage.rs`. Each fails on all 24 seeds without the fix.
+
+**Cost.** Until it has that room, or the key is written again, the member does not catch up in that partition.

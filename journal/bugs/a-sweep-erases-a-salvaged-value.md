@@ -36,3 +36,11 @@ The other deletes of a sweep were read for the same fault. The key of a scrap, o
 **Test.** `a_sweep_keeps_the_scraps_of_the_value_before_a_put_that_has_rotted_unnoticed`, in `salvage.rs`.
 
 **Cost.** One read of an object on each member, before the scraps of an earlier value are deleted.
+
+## A hand-over dropped a salvaged value that the members lacked
+
+**How it showed.** Staged, in an attack on `erase_version`. One disk had salvaged a value and could not spread it. It was declared lost, and was found redundant though it had given the value to nobody.
+
+**Cause and fix.** A sweep's tombstone above an earlier salvaged value may have a step, and is born late. It passed for a conditional write that had found the value absent. That rule no longer applies to salvaged values.
+
+**Test.** `the_tombstone_of_one_salvaged_value_does_not_keep_the_next_from_being_handed_over`, in `salvage.rs`. It fails on all 24 seeds without the fix.

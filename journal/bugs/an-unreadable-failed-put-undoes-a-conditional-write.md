@@ -14,3 +14,5 @@ So two voters told a conditional write that there was no failed put elsewhere. T
 Each fails on all 24 seeds without the fix. The model has no damage.
 
 **Cost.** Conditional writes of that key need all three members, as after any failed put. The partition drops no tombstones until the put is void.
+
+Attacked on real processes, with 400 keys, with the fault present as the disk opens, and with it in front of the body. Nothing was undone.

@@ -60,16 +60,26 @@ pub(crate) async fn read(
             return Ok(found);
         }
     }
-    let scraps = key::scraps_around(&owner, offset);
+    read_scrap(store, &owner, |it| is_scrap_of(it, value) || shares_block(it), offset).await
+}
+
+/// The same from a scrap of `owner` that `is_wanted`.
+pub(crate) async fn read_scrap(
+    store: &Handle,
+    owner: &Key,
+    is_wanted: impl Fn(Stat) -> bool,
+    offset: Option<u64>,
+) -> Result<Option<Bytes>, Error> {
+    let scraps = key::scraps_around(owner, offset);
     let mut next = Some(scraps.start);
     while let Some(start) = next {
         let page = store.scan_readable(start, Some(scraps.end.clone()), PAGE_ENTRIES).await?;
         for (scrap, stat) in page.entries {
-            let Some((_, end)) = key::scrap_of(&scrap).filter(|(of, _)| *of == owner) else {
+            let Some((_, end)) = key::scrap_of(&scrap).filter(|(of, _)| of == owner) else {
                 continue;
             };
             let within = offset.map(|it| it.checked_sub(end.checked_sub(stat.size_bytes())?));
-            if (is_scrap_of(stat, value) || shares_block(stat)) && within != Some(None) {
+            if is_wanted(stat) && within != Some(None) {
                 let is_it = |it: Stat| it.version == stat.version;
                 if let found @ Some(_) = read_at(store, &scrap, is_it, within.flatten()).await? {
                     return Ok(found);

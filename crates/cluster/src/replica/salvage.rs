@@ -34,7 +34,7 @@ impl Replica {
         }
     }
 
-    /// Keeps each piece that `reader` can read as a scrap of `value`.
+    /// Keeps each piece that `reader` can read as a scrap of `value`, unless an earlier try has.
     async fn scrap(
         self: &Arc<Self>,
         route: &Route,
@@ -44,7 +44,11 @@ impl Replica {
         let mut offset = None;
         loop {
             let piece = pieces::read_from(reader, offset).await?;
-            if let Some(bytes) = piece.clone() {
+            if let Some(bytes) = piece.clone()
+                && pieces::read_scrap(&self.store, key, |it| pieces::is_scrap_of(it, value), offset)
+                    .await?
+                    .is_none_or(|it| it.len() < bytes.len())
+            {
                 let (header, body) = pieces::scrap((key, value), offset, bytes, route.epoch);
                 let put = |_: &Route| self.store.put_at(Priority::Background, header, body);
                 self.handler(route)?.admit(key, put).await?.await?;
@@ -77,6 +81,11 @@ impl Replica {
         let handler = self.handler(route)?;
         let kept = match object {
             Some(_) if stat.is_damaged() => {
+                // The round has asked for room only for the lost value, which may be far shorter.
+                let kept_bytes = self.headroom_bytes(&self.node.config) / 2;
+                if store.free_bytes() < 2 * stat.size_bytes() + kept_bytes {
+                    return Err(Refusal::Full);
+                }
                 self.scrap(route, (key, stat), &reader).await?;
                 let body = Body::whole(&self.node, key, stat, Priority::Background);
                 match Box::pin(self.stage(store, salvage.clone(), stat, None, body)).await {

@@ -14,7 +14,7 @@ use crate::regressions::rot_at_a;
 use crate::stage::*;
 
 impl Stage {
-    async fn unchanged(&self) -> Condition {
+    pub async fn unchanged(&self) -> Condition {
         let found = self.client(READER).get(KEY).await.expect("all are well");
         found.map_or(Condition::Absent, |value| Condition::Is(value.id))
     }

@@ -1,14 +1,16 @@
 //! The value before a lost object is kept for as long as it may be wanted, and no longer.
 
-use cairn_cluster::Error;
 use cairn_cluster::key::{self, Kind};
+use cairn_cluster::{Error, Operation};
 use cairn_disk::Priority;
 use cairn_map::NodeId;
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::{Message, trace};
+use cairn_sim::cluster::machinery::{Hold, Message, trace};
 use cairn_sim::cluster::{Crash, Layout, ms, until, until_nothing};
 use cairn_store::{Header, Key, Span, Stat};
 
+use crate::full_disks::{fill, unfill};
 use crate::handing_over::*;
 use crate::regressions::lose_a_put_that_may_have_been_acknowledged;
 use crate::stage::*;
@@ -170,5 +172,100 @@ fn members_pool_the_blocks_of_a_salvaged_value_whatever_its_born() {
         rot_bytes_of(&stage, &key, &[B, C], &[900]).await;
         drop(away);
         until_it_is_salvaged(&stage).await
+    });
+}
+
+async fn lose_a_put_without(stage: &Stage, absent: NodeId, holders: [NodeId; 2]) {
+    let _missed = (stage.cut(READER, [absent]), stage.hold(absent, holders, "Open"));
+    stage.client(READER).put(KEY, 200).await.expect("two members are there");
+    rot_byte(stage, &holders, 100).await;
+}
+
+/// The first value is a conditional write, so the tombstone that a sweep puts above it looks like one
+/// too. A alone salvages the second, and is declared lost.
+#[test]
+fn the_tombstone_of_one_salvaged_value_does_not_keep_the_next_from_being_handed_over() {
+    let keeps_tombstones = |layout: &mut Layout| {
+        (layout.config.cache_bytes, layout.upkeep.seal_every) = (0, ms(12_000));
+    };
+    holds_with(keeps_tombstones, async |stage| {
+        stage.add_newcomer().await?;
+        let condition = stage.unchanged().await;
+        stage.client(WRITER).put_if(KEY, 100, condition).await.expect("all are well");
+        stage.until_whole().await?;
+        lose_a_put_that_may_have_been_acknowledged(&stage).await?;
+        stage.machine(WRITER).start();
+        let [round_of_a, others @ ..] = [A, B, C].map(|it| stage.hold_rounds(it));
+        stage.client(READER).put(KEY, 1000).await.expect("all are there");
+        stage.fence().await;
+        until("it is swept", || [A, B, C].iter().all(|&it| salvage_at(&stage, it).is_none()))
+            .await?;
+
+        lose_a_put_without(&stage, A, [B, C]).await;
+        let salvage = format!("{:?}", salvage_key(&stage));
+        let unspread = stage.network.hold(move |it: &Message| (it.text)().contains(&salvage));
+        let losses = trace::counted("loss-copied");
+        drop(round_of_a);
+        until("A has copied the loss", || trace::counted("loss-copied") > losses).await?;
+        let away = stage.isolate(A);
+        drop((unspread, others));
+        stage.give_up(A).await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        drop(away);
+        until("A has handed over", || trace::counted("lost-disk-redundant") > 0).await?;
+        assert_eq!(salvaged_size(&stage).await, Ok(Some(1000)));
+        Ok(())
+    });
+}
+
+const LONG_BYTES: u64 = 30_000;
+
+/// B knows of a gap in a long value, and has missed a short one that has rotted on A and C. Its round
+/// is held for as long as the result is kept.
+async fn lose_the_put_after_a_long_value_with_a_gap(stage: &Stage) -> Result<Hold, Violation> {
+    stage.client(WRITER).put(KEY, LONG_BYTES).await.expect("all are well");
+    stage.until_whole().await?;
+    let round = stage.hold_rounds(B);
+    rot_byte(stage, &[A, B, C], 100).await;
+    meet_the_rot(stage, B).await;
+    lose_a_put_without(stage, B, [A, C]).await;
+    Ok(round)
+}
+
+#[test]
+fn a_member_does_not_fill_itself_with_the_scraps_of_a_value_that_it_has_no_room_to_salvage() {
+    holds_uncached(async |stage| {
+        let round = lose_the_put_after_a_long_value_with_a_gap(&stage).await?;
+        fill(&stage, B, LONG_BYTES).await;
+        drop(round);
+        sleep(ms(5000)).await;
+        assert_eq!((scraps_at(&stage, B).await, trace::counted("loss-copied")), (0, 0));
+        unfill(&stage, B).await;
+        until("the loss is copied", || trace::counted("loss-copied") > 0).await?;
+        assert!(scraps_at(&stage, B).await > 0);
+        Ok(())
+    });
+}
+
+/// The first try gets as far as asking the others for the gap. The next is in a later epoch.
+#[test]
+fn a_member_that_tries_again_to_salvage_a_value_keeps_each_block_once() {
+    holds_uncached(async |stage| {
+        let round = lose_the_put_after_a_long_value_with_a_gap(&stage).await?;
+        let version = format!("{:?}", version_at(&stage, B));
+        let unanswered = stage.network.hold(move |it: &Message| {
+            it.from == B && (it.text)().starts_with("Piece") && (it.text)().contains(&version)
+        });
+        drop(round);
+        until_nothing(async || (scraps_at(&stage, B).await < 2).then(|| "no scraps".into()))
+            .await?;
+        stage.restart(B);
+        drop(unanswered);
+        until("the loss is copied", || trace::counted("loss-copied") > 0).await?;
+        let page = stage.machine(B).replicas()[0].store.scan(Key::new(), None, 256).await;
+        let entries = page.expect("it is well").entries;
+        let ends = Vec::from_iter(entries.iter().filter_map(|(key, _)| key::scrap_of(key)));
+        assert!(ends.windows(2).all(|it| it[0] != it[1]), "a block is kept twice");
+        Ok(())
     });
 }
