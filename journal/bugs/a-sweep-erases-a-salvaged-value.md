@@ -44,3 +44,6 @@ The other deletes of a sweep were read for the same fault. The key of a scrap, o
 **Cause and fix.** A sweep's tombstone above an earlier salvaged value may have a step, and is born late. It passed for a conditional write that had found the value absent. That rule no longer applies to salvaged values.
 
 **Test.** `the_tombstone_of_one_salvaged_value_does_not_keep_the_next_from_being_handed_over`, in `salvage.rs`. It fails on all 24 seeds without the fix.
+
+Below the floor it was dropped too, as if it had been deleted. It is now handed over while its key is still lost (`a_salvaged_value_that_the_members_lack_is_handed_over_below_the_floor`).
+The cost is that a get which takes a possibly stale answer may be given a value that was deleted before the lost put, as it may when such a disk has that value under the key itself.

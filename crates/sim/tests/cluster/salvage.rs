@@ -185,10 +185,19 @@ async fn lose_a_put_without(stage: &Stage, absent: NodeId, holders: [NodeId; 2])
 /// too. A alone salvages the second, and is declared lost.
 #[test]
 fn the_tombstone_of_one_salvaged_value_does_not_keep_the_next_from_being_handed_over() {
+    hand_over_the_only_salvaged_copy(false);
+}
+
+#[test]
+fn a_salvaged_value_that_the_members_lack_is_handed_over_below_the_floor() {
+    hand_over_the_only_salvaged_copy(true);
+}
+
+fn hand_over_the_only_salvaged_copy(is_old: bool) {
     let keeps_tombstones = |layout: &mut Layout| {
         (layout.config.cache_bytes, layout.upkeep.seal_every) = (0, ms(12_000));
     };
-    holds_with(keeps_tombstones, async |stage| {
+    holds_with(keeps_tombstones, async move |stage| {
         stage.add_newcomer().await?;
         let condition = stage.unchanged().await;
         stage.client(WRITER).put_if(KEY, 100, condition).await.expect("all are well");
@@ -211,6 +220,9 @@ fn the_tombstone_of_one_salvaged_value_does_not_keep_the_next_from_being_handed_
         drop((unspread, others));
         stage.give_up(A).await?;
         stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        if is_old {
+            stage.raise_the_floor().await?;
+        }
         drop(away);
         until("A has handed over", || trace::counted("lost-disk-redundant") > 0).await?;
         assert_eq!(salvaged_size(&stage).await, Ok(Some(1000)));
