@@ -26,6 +26,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 |---|---|
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **partly fixed** |
+| [After `accept-survivors`, a backup's objects are taken for deleted](a-backup-after-the-acceptance.md) | **partly fixed** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
@@ -131,6 +132,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A repair whose read was lost waits ten times the quorum timeout, and the disk's other repairs wait behind it](a-repair-waits-for-a-lost-read.md) | fixed |
 | [A part that is sent again makes a completion hang, for minutes if it is large](a-repeated-part-hangs-a-completion.md) | fixed |
 | [After one start on blank drives, a restore never ends](a-restore-after-blank-drives.md) | fixed |
+| [A restore never ends if drives were replaced since the backup](a-restore-after-drives-were-replaced.md) | fixed |
 | [A restored disk never catches up, as a key that it must hand over waits for it](a-restored-disk-waits-for-itself.md) | fixed |
 | [A node never answers a roll call while somebody keeps offering it a drive that it cannot use](a-roll-call-in-step-with-an-operator.md) | fixed |
 | [A streamed put that begins just after a move has ended fails if one node is away](a-streamed-put-misses-a-ratification.md) | fixed |
@@ -158,6 +160,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Reading the tags of a salvaged value never ends](tags-of-a-salvaged-value-loop.md) | fixed |
 | [`status` does not say which lost disk the members are waiting for](the-awaited-disk-is-not-named.md) | fixed |
 | [The scrub starts again whenever a disk is opened, and is too slow for a full one](the-scrub-never-reaches-the-end.md) | fixed |
+| [`cairn admin scrub` starts nothing while a pass is under way](a-scrub-during-a-scrub.md) | fixed |
 | [Moves that cannot be ratified keep members from catching up](unratified-moves-block-catching-up.md) | fixed |
 | [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | fixed |
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |

@@ -198,7 +198,7 @@ mod tests {
         let read = |map: &Map| {
             let encoded = Map { unsure_removals: Default::default(), ..map.clone() }.encode();
             assert_ne!(encoded[0], 8, "a build that knows only that format would drop the rest");
-            Map::decode(&as_format_8(encoded.strip_suffix(&[0; 5]).unwrap()))
+            Map::decode(&as_format_8(encoded.strip_suffix(&[0; 7]).unwrap()))
         };
         let mut map = with_bucket("photos", 1);
         let (bucket, closing) = (map.last_bucket, map.successor().epoch());

@@ -136,6 +136,12 @@ pub enum Change {
     RecallLeaving { disk: DiskId, partitions: Vec<PartitionId> },
     /// A disk knows of a node that the roll call lacks, which is now waited for too.
     CallNode { node: String, rebuilt_at: Epoch },
+    /// A lost disk, or a copy of a disk, has handed over all that it has, in a pass that began in that
+    /// epoch. It has nothing that was [given up](crate::Map::given_up_without_image) in an earlier doubt.
+    HandedOver { image: crate::ImageId, began: Epoch },
+    /// Like [`Self::Readmit`], for a disk that has been removed from the map. See
+    /// [`Map::may_reinstate`](crate::Map::may_reinstate).
+    Reinstate { disk: DiskId, stamp: u64, displaced: DiskId },
 }
 
 impl Change {
@@ -160,6 +166,7 @@ impl Change {
                 | Self::RecallFloor { .. }
                 | Self::ReviveBucket { .. }
                 | Self::Readmit { .. }
+                | Self::Reinstate { .. }
         )
     }
 

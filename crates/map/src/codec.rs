@@ -9,7 +9,7 @@ use crate::{Change, Epoch, Map, registry};
 
 /// The first byte of every encoding.
 const FORMAT: u8 = 9;
-/// Still read. Its changes are the same, and its maps end before three collections and a trail.
+/// Still read. Its changes are the same, and its maps end before five collections and a trail.
 const SHORTER_FORMAT: u8 = 8;
 /// Still read, by [`crate::format_7`].
 const OLD_FORMAT: u8 = 7;
@@ -41,7 +41,7 @@ impl Map {
         match snapshot.first() {
             Some(&OLD_FORMAT) => decode::<OldMap>(OLD_FORMAT, snapshot).map(Self::from),
             Some(&SHORTER_FORMAT) => {
-                let mut map: Self = decode(SHORTER_FORMAT, &[snapshot, &[0; 5]].concat())?;
+                let mut map: Self = decode(SHORTER_FORMAT, &[snapshot, &[0; 7]].concat())?;
                 // It does not say which removals came after its rebuild.
                 if map.rebuilt_at > Epoch(0) {
                     map.unsure_removals = map.removed_buckets.clone();

@@ -9,6 +9,7 @@
 //! - [`Map::troubles`] says why the cluster is not whole.
 //! - [`placement`] says which partitions should move.
 
+mod acceptances;
 mod access;
 mod apply;
 mod catalog;
@@ -38,6 +39,7 @@ mod rule;
 mod tenant;
 mod trouble;
 
+pub use acceptances::ImageId;
 pub use access::{AccessKey, Grant, Privilege};
 pub use catalog::CatalogEntry;
 pub use change::{Change, Grade, Refusal, Shortfall, Synced};

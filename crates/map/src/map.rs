@@ -6,6 +6,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+use crate::acceptances::Acceptances;
 use crate::disk_table::DiskTable;
 use crate::history::{Landmark, Leaps, TRAIL_EPOCHS, Trail};
 use crate::partition_table::PartitionTable;
@@ -73,6 +74,7 @@ pub struct Map {
     /// During a roll call, the trail of the copy that this map was rebuilt from.
     pub(crate) copys_trail: Trail,
     pub(crate) leaps: Leaps,
+    pub(crate) acceptances: Acceptances,
 }
 
 impl Map {
@@ -113,6 +115,7 @@ impl Map {
             creations: OrdMap::new(),
             copys_trail: Trail::default(),
             leaps: Leaps::default(),
+            acceptances: Acceptances::default(),
         }
     }
 

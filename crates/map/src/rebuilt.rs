@@ -139,7 +139,7 @@ impl Map {
     /// Whether a rebuild passed over this id, which the map lacks. If not, its disk was removed.
     ///
     /// The gap that it lies in begins with the ids of removed disks, and the rest is whole margins.
-    fn has_skipped(&self, disk: DiskId) -> bool {
+    pub(crate) fn has_skipped(&self, disk: DiskId) -> bool {
         let ids = || self.disks().map(|it| it.id.0);
         let below = ids().filter(|&it| it < disk.0).max().unwrap_or(0);
         let above = ids().filter(|&it| it > disk.0).min().unwrap_or(self.last_disk.0 + 1);

@@ -145,6 +145,25 @@ fn missing_blank_and_foreign_disks_are_formatted_only_when_asked() {
 }
 
 #[test]
+fn a_disk_that_was_cut_short_is_formatted_only_by_replace() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    let load = Load::start(&cluster, &[0, 1]);
+    let disk = cluster.manifest.nodes[2].disks[0].clone();
+    cluster.end(2, Signal::TERM);
+    let file = fs::File::options().write(true).open(&disk).unwrap();
+    file.set_len(file.metadata().unwrap().len() / 4 * 3).unwrap();
+    cluster.spawn(2, &["--format"]);
+    cluster.wait_for_status("it to be reported", |status| says(status, &disk, "was it cut?"));
+
+    // It is kept until the other members are known to have every write.
+    let replace = ["replace", "n3", disk.to_str().unwrap(), "--yes"];
+    crate::harness::eventually("it to be replaced", || cluster.admin(&replace));
+    wait_until_in_service(&cluster, &disk);
+    load.finish(&cluster, 2);
+}
+
+#[test]
 fn a_path_that_two_disks_have_had_loses_neither_and_a_number_loses_one() {
     let mut cluster = Cluster::dev(&[]);
     let [first, second] = [0, 1].map(|disk| cluster.manifest.nodes[2].disks[disk].clone());

@@ -191,12 +191,12 @@ fn a_key_that_has_created_too_many_buckets_is_refused_until_it_is_allowed_again(
     let etcd = EtcdCluster::start();
     let mut cluster = Cluster::set_up(&etcd, 3);
     let key = cluster.manifest.access_key.clone();
-    // A map ends with the counts of creations, an empty trail and no leaps. The first are swapped for a high one.
+    // A map ends with the counts of creations, and then empty collections. The counts are swapped for a high one.
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let registry = Etcd::new(&etcd.config("/cairn")).unwrap();
         let Snapshot { position, map } = registry.read(None).await.unwrap().snapshot.unwrap();
-        let start = map.strip_suffix(&[0; 4]).unwrap().to_vec();
-        let end = (vec![(&key, MAX_CREATIONS - 1)], [0_u8; 3]);
+        let start = map.strip_suffix(&[0; 6]).unwrap().to_vec();
+        let end = (vec![(&key, MAX_CREATIONS - 1)], [0_u8; 5]);
         let map = postcard::to_extend(&end, start).unwrap().into();
         let forged = Position::founding(!position.lineage, position.epoch);
         registry.found(Some(position), Snapshot { position: forged, map }).await.unwrap();

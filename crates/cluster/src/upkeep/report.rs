@@ -61,7 +61,9 @@ impl Host {
             .await;
 
         let map = self.node.map();
-        let mut troubles: Vec<_> = map.troubles().iter().map(|it| describe(&map, it)).collect();
+        let known = map.troubles();
+        let doubts = known.iter().filter(|it| matches!(it, Trouble::Doubted { .. })).count();
+        let mut troubles: Vec<_> = known.iter().map(|it| describe(&map, it)).collect();
         troubles.splice(..0, self.vouching_trouble(&map, &answers).await);
         let (mut problems, mut unreported) = (Vec::new(), Vec::new());
         for (id, answer) in answers {
@@ -103,8 +105,9 @@ impl Host {
                  that it can be reached, and that it has room"
             ));
         }
-        // A problem may explain a trouble, but is none by itself.
-        if !troubles.is_empty() {
+        // A problem may explain a trouble, but is none by itself. A doubt needs no explaining, and an
+        // operator waits for it to be the only trouble.
+        if troubles.len() > doubts {
             troubles.append(&mut problems);
         }
         Diagnosis { troubles, warnings: problems }

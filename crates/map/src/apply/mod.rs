@@ -106,6 +106,11 @@ impl Map {
                 self.revive_bucket(bucket, name, created_ms, grouping_depth)
             }
             Change::Readmit { disk, stamp } => self.readmit(disk, stamp),
+            Change::Reinstate { disk, stamp, displaced } => self.reinstate(disk, stamp, displaced),
+            Change::HandedOver { image, began } => {
+                self.acceptances.note_image(image, began);
+                Ok(())
+            }
             Change::Recall(ref entry) => self.recall(entry),
             Change::CallNode { ref node, rebuilt_at } => self.call_node(node, rebuilt_at),
             Change::RecallFloor { rose_at } => self.recall_floor(rose_at),

@@ -3,8 +3,14 @@
 //! Such a disk usually hands over its keys and is formatted. But it may stand in the only place
 //! where a member could be, as when every drive was replaced and is then restored from a backup.
 
+use std::sync::Arc;
+
 use super::{Applied, require};
 use crate::{Disk, DiskId, Loss, Map, PartitionId, Presence, REPLICAS, Refusal};
+
+/// More than a disk raises its stamp by between two backups. The map has forgotten how far a removed
+/// disk came, and a later image of it must still be found old.
+const STAMP_MARGIN: u64 = 1 << 22;
 
 impl Map {
     /// Whether `disk` is lost, though not by an operator's word, and could fill a lost seat in a
@@ -18,6 +24,29 @@ impl Map {
                 && held.any(|id| self.vacancy_for(disk, id).is_some())
                 && peers.all(|it| self.seated(it).is_lost() || self.seated(it).node != disk.node)
         })
+    }
+
+    /// The same for a `disk` that was replaced and removed, and whose image has been put over the lost
+    /// disk `displaced`. It could fill the seats that this one leaves.
+    pub fn may_reinstate(&self, disk: DiskId, displaced: DiskId) -> bool {
+        let was_removed =
+            self.disk(disk).is_none() && disk <= self.last_disk && !self.has_skipped(disk);
+        let is_needed = |it: &Disk| {
+            matches!(it.presence, Presence::Lost(Loss::Blank | Loss::Failed))
+                && it.partitions.iter().any(|id| self.vacancy_for(it, id).is_some())
+        };
+        was_removed && !self.may_lack_any_members() && self.disk(displaced).is_some_and(is_needed)
+    }
+
+    pub(super) fn reinstate(&mut self, id: DiskId, stamp: u64, displaced: DiskId) -> Applied {
+        require(self.may_reinstate(id, displaced), Refusal::Overtaken)?;
+        let Disk { node, path, capacity_bytes, presence, partitions: leftover, .. } =
+            self.seated(displaced).clone();
+        let owner = Arc::make_mut(self.nodes.get_mut(&node).ok_or(Refusal::NoSuchNode(node))?);
+        owner.disks.push(id);
+        let new = Disk::new(id, node, path, capacity_bytes);
+        self.disks.insert(Disk { presence, leftover, stamp: stamp + STAMP_MARGIN, ..new });
+        self.readmit(id, stamp)
     }
 
     /// The lost seat that `disk` could have in partition `id`, if that needs it.

@@ -130,6 +130,7 @@ impl Map {
         self.restamp(id, stamp);
         for &partition in &forgotten {
             self.partitions.update(partition, |it| it.former_joiners.retain(|&disk| disk != id));
+            self.acceptances.note_former_member(partition, id);
         }
         let disk = self.disk_mut(id);
         disk.settled_stamp = disk.settled_stamp.max(stamp);

@@ -58,6 +58,7 @@ impl Map {
             self.disk_mut(id).sets_mut().into_iter().for_each(|set| set.double(count));
         }
         self.split_roll_call(count);
+        self.acceptances.split(count);
         for ((id, disk), since) in self.probation.clone() {
             self.probation.insert((PartitionId(id.0 + count), disk), since);
         }
@@ -187,7 +188,8 @@ impl Map {
     }
 
     pub(super) fn accept_survivor(&mut self, id: PartitionId) -> Applied {
-        require(self.known_partition(id)?.doubt.is_some(), Refusal::AlreadySo)?;
+        let doubt = self.known_partition(id)?.doubt.ok_or(Refusal::AlreadySo)?;
+        self.note_acceptance(id, doubt);
         let now = self.epoch;
         self.partitions.update(id, |it| (it.doubt, it.fenced_at) = (None, now));
         self.doubted.remove(&id);

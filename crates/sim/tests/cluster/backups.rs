@@ -149,6 +149,74 @@ fn a_restore_ends_though_the_blank_drives_were_formatted() {
     holds_in_production(async |stage| restore_after_a_start_on_blank_drives(stage, true).await);
 }
 
+/// So the map no longer knows the disks that are in the backup.
+async fn restore_after_replacing(stage: Stage, replaced: &[cairn_map::NodeId]) -> Played {
+    let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+    stage.until_whole().await?;
+    let backup = back_up(&stage).await;
+    for &node in replaced {
+        let old = stage.disk(node).id;
+        stage.wipe(node);
+        let is_removed = || {
+            stage.machine(node).offer_drives();
+            stage.map().disk(old).is_none()
+        };
+        until("it is replaced", is_removed).await?;
+        stage.until_whole().await?;
+    }
+    stage.raise_the_floor().await?;
+    stage.let_reports_pass().await;
+
+    restore(&stage, backup).await;
+    until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+    // The first image may hand over to the other two before it is needed, and is then replaced.
+    let have_seats = || {
+        MEMBERS.into_iter().for_each(|node| stage.machine(node).offer_drives());
+        stage.map().losses(PARTITION) == 0
+    };
+    until("no seat is lost", have_seats).await?;
+    accept_once_nothing_else_is_wrong(&stage).await?;
+    stage.until_whole().await?;
+    assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+    Ok(())
+}
+
+#[test]
+fn a_restore_ends_though_every_drive_was_replaced_since_the_backup() {
+    holds_in_production(async |stage| restore_after_replacing(stage, &MEMBERS).await);
+}
+
+#[test]
+fn a_restore_ends_though_two_drives_were_replaced_since_the_backup() {
+    holds_in_production(async |stage| restore_after_replacing(stage, &[A, B]).await);
+}
+
+#[test]
+fn images_of_replaced_drives_bring_back_nothing_that_the_third_member_knows_to_be_deleted() {
+    holds_in_production(async |stage| {
+        let ([a, b, _], old) = (back_up(&stage).await, stage.holders(KEY));
+        for node in [A, B] {
+            let old = stage.disk(node).id;
+            stage.wipe(node);
+            let is_removed = || {
+                stage.machine(node).offer_drives();
+                stage.map().disk(old).is_none()
+            };
+            until("it is replaced", is_removed).await?;
+            stage.until_whole().await?;
+        }
+        crate::old_copies::delete_without_trace(&stage).await?;
+        stage.until_whole().await?;
+        stage.roll_back(A, 0, a);
+        stage.bring_back(B, b);
+        stage.machine(A).start();
+        let is_back = |disk: &_| old.contains(disk) && stage.map().seated(*disk).node != C;
+        until("one is taken back", || stage.holders(KEY).iter().any(is_back)).await?;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
 #[test]
 fn a_disk_that_was_being_formatted_where_the_backup_is_put_is_not_waited_for() {
     holds(async |stage| {

@@ -34,7 +34,7 @@ async fn replace_a(stage: &Stage) -> Result<Image, Violation> {
 }
 
 /// Starts D with a lost disk that has `image`, and waits until that has been handed over.
-async fn plug_in(stage: &Stage, image: Image) -> Played {
+pub async fn plug_in(stage: &Stage, image: Image) -> Played {
     let before = trace::counted("lost-disk-redundant");
     stage.add_machine(1);
     stage.bring_back(D, image);

@@ -1,6 +1,6 @@
 //! When a disk is scrubbed unasked.
 
-use cairn_cluster::Upkeep;
+use cairn_cluster::{Operation, Upkeep};
 use cairn_sim::cluster::machinery::executor::{now, sleep};
 use cairn_sim::cluster::machinery::trace::counted;
 use cairn_sim::cluster::{Layout, ms};
@@ -23,6 +23,32 @@ fn rot_is_found_and_mended_within_six_minutes_of_a_restart() {
         rot_at_a(&stage).await;
         assert_eq!(counted("repairs"), 0);
         sleep(ms(350_000)).await;
+        assert_eq!(counted("repairs"), 1, "the scrub has not found the rot");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_scrub_that_is_asked_for_during_a_pass_starts_that_again() {
+    let a_step_a_minute = |layout: &mut Layout| {
+        layout.geometry = cairn_store::Geometry {
+            disk_bytes: 32 << 20,
+            extent_bytes: 256 << 10,
+            sector_bytes: 512,
+            block_bytes: 16 << 10,
+        };
+        layout.upkeep.scrub_bytes_per_second = Some((1 << 20) / 60);
+    };
+    holds_with(a_step_a_minute, async |stage| {
+        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        for name in 0..40 {
+            stage.client(WRITER).put(&name.to_string(), 60_000).await.expect("all are well");
+        }
+        stage.order(Operation::Scrub).await?;
+        sleep(ms(20_000)).await;
+        rot_at_a(&stage).await;
+        stage.order(Operation::Scrub).await?;
+        sleep(ms(60_000)).await;
         assert_eq!(counted("repairs"), 1, "the scrub has not found the rot");
         Ok(())
     });

@@ -69,7 +69,12 @@ impl Store {
 
     /// Has the present pass start again, so that its end vouches for the whole disk as it is now.
     pub fn rewind_scrub(&mut self) {
-        let Scrub { next_extent, verified_to, done_bytes, index, .. } = &mut self.scrub;
+        // Or a restart would take it back to where it was.
+        if self.scrub.verified_to > ExtentId(0) {
+            self.checkpoints.request();
+        }
+        let Scrub { scanner, next_extent, verified_to, done_bytes, index, .. } = &mut self.scrub;
+        scanner.unscanned.clear();
         (*next_extent, *verified_to, *done_bytes, *index) = Default::default();
     }
 

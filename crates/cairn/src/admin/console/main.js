@@ -26,7 +26,7 @@ function showStatus(status, verification) {
   if (verification?.violations > 0) {
     verdict("bad", "cairn verify has seen a wrong answer.", [verification.first_violation]);
   } else if (status.doubted > 0) {
-    verdict("bad", "Some data has lost two of its three copies, and needs an operator.", status.troubles);
+    verdict("bad", "Some data has lost two of its three copies, and needs an operator.", [...status.troubles, ...status.warnings]);
   } else if (status.troubles.length > 0) {
     verdict("warn", "Not whole: some data may have fewer than three good copies.", status.troubles);
   } else {

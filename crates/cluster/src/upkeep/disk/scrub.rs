@@ -64,6 +64,9 @@ impl Host {
                 job.add_bytes(STEP_BYTES);
                 let pause = pace.pause(store.capacity_bytes() - store.free_bytes(), runtime.now());
                 job.wait(Blocker::ScrubRate, self.sleep(pause)).await;
+                if disk.scrub_now.notified().now_or_never().is_some() {
+                    store.rewind_scrub();
+                }
             }
             self.gather_partial_writes(&job, disk, |_| true).await;
             job.advance(1);

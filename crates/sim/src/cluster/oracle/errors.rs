@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use cairn_cluster::Operation;
 use cairn_cluster::key::{self, Kind};
 use cairn_map::{Bucket, Change, Disk, Epoch, Map, Partition, PartitionId};
-use cairn_store::{Key, Stat};
+use cairn_store::{Key, Stat, Version};
 
 use super::Excuse;
 use super::copies::{Copies, State, Timeline};
@@ -157,6 +157,7 @@ fn is_doubted_for_a_floor(world: &World, partition: PartitionId) -> bool {
 
 /// Whether a member has `key` as disputed, and that write really lay below a floor before a rebuild.
 /// It must not be the last that was acknowledged, unless that floor rose in another history.
+/// Or else an operator may have given it up.
 pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     let map = world.map();
     let version = |disk| Some(world.drive(disk).contents().autopsy().stat(key)?.version);
@@ -175,7 +176,32 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
             })
     };
     let excuse = if live.is_some() { Excuse::DisputedAcrossHistories } else { Excuse::Disputed };
-    world.registry.revisions().iter().any(is_cause).then(|| excuse.invoke()).is_some()
+    let excuse = match world.registry.revisions().iter().any(is_cause) {
+        true => Some(excuse),
+        false => {
+            may_have_been_given_up(world, key, disputed).then_some(Excuse::DisputedAfterAcceptance)
+        }
+    };
+    excuse.map(Excuse::invoke).is_some()
+}
+
+/// Whether `version` is from before a doubt of its partition that an operator has accepted, and a floor
+/// has risen there since.
+pub(super) fn may_have_been_given_up(world: &World, key: &Key, version: Version) -> bool {
+    let mut accepted_at = None;
+    world.registry.revisions().array_windows().any(|[before, after]| {
+        let Some(id) = key::partition(&before.map, key) else { return false };
+        let Some(Partition { doubt, floor_rose_at, .. }) = before.map.partition(id) else {
+            return false;
+        };
+        if doubt > Some(Epoch(version.epoch))
+            && after.changes.contains(&Change::AcceptSurvivor { partition: id })
+        {
+            accepted_at.get_or_insert(after.map.epoch());
+        }
+        let now = after.map.partition(id).map_or(floor_rose_at, |it| it.floor_rose_at);
+        accepted_at.is_some_and(|at| at < now)
+    })
 }
 
 /// Whether a member was said to have left `partition`, though no map before had it leave.

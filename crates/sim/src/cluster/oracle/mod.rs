@@ -49,11 +49,13 @@ pub enum Excuse {
     Disputed,
     /// The last acknowledged write is disputed, as it lay below a floor of another history.
     DisputedAcrossHistories,
+    /// A value is disputed that was born before an accepted doubt, and was below a later floor.
+    DisputedAfterAcceptance,
 }
 
 impl Excuse {
     /// Every one.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::LostWithoutRecord,
         Self::GivenUp,
         Self::TurnedBack,
@@ -61,6 +63,7 @@ impl Excuse {
         Self::SurvivorBehind,
         Self::Disputed,
         Self::DisputedAcrossHistories,
+        Self::DisputedAfterAcceptance,
     ];
 
     /// Counts the runs that would have failed without it.
@@ -73,6 +76,9 @@ impl Excuse {
             Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
             Self::Disputed => "runs excused for an error: a dead value was disputed",
             Self::DisputedAcrossHistories => "runs excused for an error: a live value was disputed",
+            Self::DisputedAfterAcceptance => {
+                "runs excused for an error: a value may have been given up"
+            }
         }
     }
 
