@@ -69,6 +69,8 @@ impl Map {
         self.follows_format_7 = false;
         if applied && format != FORMAT {
             self.drop_those_heard_from_roll_call();
+            // A node that starts from that release's next snapshot has none either.
+            self.acceptances = Default::default();
         }
         applied
     }
