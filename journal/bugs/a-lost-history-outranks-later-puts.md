@@ -20,7 +20,7 @@ So it was after a mistaken `trust-registry`. And with no operator at all, a node
 Before a restarted registry is vouched for, the map *leaps*, unless every node kept running. One delta skips epochs, up to the time of day in milliseconds, and fences every partition (`crates/map/src/leaps.rs`).
 A log grows more slowly than that. So the leap is beyond the lost history even if that has leapt too, as it has after a backup for which everything was stopped. A leap of a fixed length would not be.
 
-- The time is the median of up to five clocks. If that is behind the map, the leap is 2^24 epochs.
+- The time is the median of up to five clocks. If that is over a minute behind the map, the leap is 2^24 epochs.
 - The map keeps its leaps, and a disk or node from a skipped epoch asks for a rebuild, as before. A floor that rose in one counts as forgotten.
 - A rebuild goes 2^44 epochs, and so beyond every leap that its copy never saw, whatever the clocks say.
 
@@ -33,12 +33,21 @@ Attacked: two more scenes lost a put.
 
 Considered: to keep the lost disk's versions from being handed over. The rebuild may go on from a map that never heard of the restore, and after `trust-registry` the disk is a member.
 
+Attacked again, on real processes. The first case lost 50 puts of 50 without the leap, and none with it. Power cuts under load and upgrades held. These did not:
+
+| What went wrong | The rule now | Test |
+|---|---|---|
+| The restored cluster's first floor was above the whole lost history. Of 50 objects that only later nodes had, 44 were taken for deleted when those returned. Before the leap that took a log which had outgrown the lost one | The map keeps its leaps through a rebuild. A value from a skipped epoch is kept as [disputed](accepting-after-a-forgotten-floor.md) | `a_floor_that_has_leapt_over_a_put_does_not_erase_it` |
+| Two `trust-registry` at once. The second found the map just ahead of its clock, and went 2^24 epochs, as then did every leap for hours. The first case was back | A clock that is under a minute behind skips nothing | `two_leaps_at_once_do_not_outrun_the_clock` |
+| No partition fitted its row in the map any more, whose epochs had 32 bits | They have 64, so a row takes 61 bytes and not 37. The encoding is the same | `a_partition_at_rest_takes_only_a_row_after_a_leap_or_a_rebuild` |
+
 ## Test
 
 In `crates/sim/tests/cluster/registry_runs.rs`: `a_disk_that_was_declared_lost_after_a_restore_returns_and_undoes_no_put`, and the others with `undoes_no` in their names. Seven of them fail without the leap.
 `a_leap_skips_epochs_and_a_position_among_them_is_noticed` is in the contract of all registries. The first seed passes, but had already come to take another course. `cluster` seed 209012842538858 lost a put in the same way just before the fix.
 
 Six older scenes need a second history that uses the same epochs, or that a rebuild passes over. They now turn the registry back with its memory, which makes no leap. Four of them are played with a leap as well.
+Somebody else checked those, and the one whose late rebuild was moved: six of the seven still fail with their own rule taken out. The one about a forgotten floor was only read, and asserts what it did.
 
 ## Cost
 
@@ -53,6 +62,9 @@ A put is still undone in two cases. Both have a test in `registry_runs.rs`.
 
 - **The lost history was rebuilt more often than the restored one**: `known_issue_a_lost_history_that_was_rebuilt_undoes_a_put`.
 - **It had leapt, and most clocks went back to before that**: `known_issue_a_lost_history_that_has_leapt_undoes_a_put_if_the_clocks_went_back_too`. Nothing in reach then differs from the moment of that leap, so no rule can be sure to go further.
+
+**The lost history's deletes are undone** if the restored cluster raises its floor before the disks return, as their tombstones are then below the horizon: `known_issue_a_floor_that_has_leapt_over_a_delete_undoes_it`.
+The leap brings that about within a few periods of `seal_every`. Not tried: to lower the floors again when such a disk returns.
 
 Tried for the first, and not kept: rebuilds go to the time of day as leaps do, and no further. That mends the scene. But then a rebuild rests on the clocks, which it never did, and
 `a_rebuild_is_beyond_a_leap_that_its_copies_never_saw_whatever_the_clocks_say` loses a put. Without clocks one of the two must fail, as a leap and a rebuild from one backup cannot each be beyond the other.

@@ -65,7 +65,7 @@ impl Trail {
     }
 }
 
-/// For each epoch that a [leap](crate::registry::leap) led to since the last rebuild, how many have been skipped up to it.
+/// For each epoch that a [leap](crate::registry::leap) led to, how many have been skipped up to it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Leaps(OrdMap<Epoch, u64>);
 

@@ -5,12 +5,15 @@
 //! a log grows by less than one epoch a millisecond. So the map *leaps* to the time of day.
 
 use crate::rebuilt::EPOCH_MARGIN;
-use crate::{Epoch, Map};
+use crate::{Epoch, Map, PartitionId};
 
 /// The year 2109. No leap then comes near the next rebuild, whatever a clock says.
 const LATEST_MS: u64 = EPOCH_MARGIN / 4;
 /// More epochs than any backup can lag by, unless the lost history has leapt too.
 const BLIND_LEAP: u64 = 1 << 24;
+/// A leap that loses a race with another finds the map a little ahead of its clock. A blind leap would
+/// put the map hours ahead, and so make the next ones blind too.
+const SLACK_MS: u64 = 60_000;
 
 impl Epoch {
     /// What stands for the time of day, after as many rebuilds as led to this epoch.
@@ -22,8 +25,16 @@ impl Epoch {
 impl Map {
     /// How many epochs to [skip](crate::registry::leap) at this time of day.
     pub fn leap_at(&self, wall_ms: u64) -> u64 {
-        // Unless this clock is behind, or the last one was ahead.
-        self.epoch.at_time(wall_ms).0.checked_sub(self.epoch.0 + 1).unwrap_or(BLIND_LEAP)
+        let (now, next) = (self.epoch.at_time(wall_ms).0, self.epoch.0 + 1);
+        // This clock is behind, or the last one was ahead.
+        if now + SLACK_MS < next { BLIND_LEAP } else { now.saturating_sub(next) }
+    }
+
+    /// Whether what was `born` then is of a lost history, which the floor of partition `id` has leapt
+    /// over. The members have never had it, so it is no sign of a delete that they lack it.
+    pub fn has_floor_leapt_over(&self, id: PartitionId, born: Epoch) -> bool {
+        self.leaps.have_skipped(born)
+            && self.partition(id).is_some_and(|it| born < it.floor && it.floor < self.rebuilt_at)
     }
 
     /// Goes on to the epoch after those `skipped`, in every partition.
@@ -98,6 +109,13 @@ mod tests {
         let backup = History::new().leap_at(NOW_MS);
         let lost = backup.clone().leap_at(NOW_MS + 1000).steps(20).leap_at(NOW_MS + 2000).steps(20);
         assert!(backup.leap_at(NOW_MS + 3000).0.epoch > lost.0.epoch);
+    }
+
+    #[test]
+    fn two_leaps_at_once_do_not_outrun_the_clock() {
+        let backup = History::new().leap_at(NOW_MS).leap_at(NOW_MS - 5);
+        let lost = backup.clone().leap_at(NOW_MS + 1000).steps(20);
+        assert!(backup.leap_at(NOW_MS + 2000).0.epoch > lost.0.epoch);
     }
 
     /// The two may have given the same ids to different disks.

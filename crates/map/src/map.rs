@@ -328,8 +328,10 @@ impl Map {
     /// Whether this map has reached `landmark`, and by no other way.
     pub fn has_passed(&self, landmark: Landmark) -> bool {
         self.epoch >= landmark.epoch
-            && (self.rebuilt_at <= landmark.epoch || self.is_rebuilt_beyond(landmark.epoch))
-            && !self.leaps.have_skipped(landmark.epoch)
+            && match landmark.epoch < self.rebuilt_at {
+                true => self.is_rebuilt_beyond(landmark.epoch),
+                false => !self.leaps.have_skipped(landmark.epoch),
+            }
             && self.trail.agrees_with(landmark, self.leaps.step(landmark.epoch))
     }
 }

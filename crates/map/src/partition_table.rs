@@ -1,7 +1,7 @@
 //! All the partitions of a map, kept compactly.
 //!
 //! Every node holds every partition, so this is the one part of its memory that grows much with
-//! the cluster. Nearly all of them are at rest, and then need a quarter of a [`Partition`]'s size.
+//! the cluster. Nearly all of them are at rest, and then need half of a [`Partition`]'s size.
 
 use std::sync::Arc;
 
@@ -18,17 +18,17 @@ pub(crate) struct PartitionTable {
     unusual: OrdMap<PartitionId, Arc<Partition>>,
 }
 
-/// A partition with nothing under way but a seal, whose epochs fit in 32 bits.
+/// A partition with nothing under way but a seal.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[repr(C, packed)]
 struct Row {
     seats: [DiskId; REPLICAS],
-    seal: u32,
-    floor: u32,
-    floor_rose_at: u32,
-    horizon: u32,
-    seated_at: u32,
-    fenced_at: u32,
+    seal: Epoch,
+    floor: Epoch,
+    floor_rose_at: Epoch,
+    horizon: Epoch,
+    seated_at: Epoch,
+    fenced_at: Epoch,
     /// A bit for each seat that has settled the seal. The others are at the floor.
     settled: u8,
 }
@@ -37,12 +37,12 @@ impl Row {
     /// Stands in for an unusual partition. Disks are counted from one, so it is no other's row.
     const ELSEWHERE: Self = Self {
         seats: [DiskId(0); REPLICAS],
-        seal: 0,
-        floor: 0,
-        floor_rose_at: 0,
-        horizon: 0,
-        seated_at: 0,
-        fenced_at: 0,
+        seal: Epoch(0),
+        floor: Epoch(0),
+        floor_rose_at: Epoch(0),
+        horizon: Epoch(0),
+        seated_at: Epoch(0),
+        fenced_at: Epoch(0),
         settled: 0,
     };
 
@@ -51,29 +51,29 @@ impl Row {
         let has_settled = |&seat: &usize| partition.settled[seat] > partition.floor;
         let row = Self {
             seats: partition.seats,
-            seal: partition.seal.0 as u32,
-            floor: partition.floor.0 as u32,
-            floor_rose_at: partition.floor_rose_at.0 as u32,
-            horizon: partition.horizon.0 as u32,
-            seated_at: partition.seated_at.0 as u32,
-            fenced_at: partition.fenced_at.0 as u32,
+            seal: partition.seal,
+            floor: partition.floor,
+            floor_rose_at: partition.floor_rose_at,
+            horizon: partition.horizon,
+            seated_at: partition.seated_at,
+            fenced_at: partition.fenced_at,
             settled: (0..REPLICAS).filter(has_settled).map(|seat| 1 << seat).sum(),
         };
         (row != Self::ELSEWHERE && row.partition() == *partition).then_some(row)
     }
 
     fn partition(&self) -> Partition {
-        let (seal, floor) = (Epoch(self.seal.into()), Epoch(self.floor.into()));
+        let (seal, floor) = (self.seal, self.floor);
         Partition {
             seal,
             floor,
-            floor_rose_at: Epoch(self.floor_rose_at.into()),
-            horizon: Epoch(self.horizon.into()),
+            floor_rose_at: self.floor_rose_at,
+            horizon: self.horizon,
             settled: std::array::from_fn(
                 |seat| if self.settled >> seat & 1 == 1 { seal } else { floor },
             ),
-            fenced_at: Epoch(self.fenced_at.into()),
-            ..Partition::new(self.seats, Epoch(self.seated_at.into()))
+            fenced_at: self.fenced_at,
+            ..Partition::new(self.seats, self.seated_at)
         }
     }
 }
@@ -137,6 +137,12 @@ impl FromIterator<Partition> for PartitionTable {
 mod tests {
     use super::*;
     use crate::Move;
+
+    #[test]
+    fn a_partition_at_rest_takes_only_a_row_after_a_leap_or_a_rebuild() {
+        let at_rest = Partition::new([1, 2, 3].map(DiskId), Epoch(1 << 45));
+        assert!(PartitionTable::from_iter([at_rest]).unusual.is_empty());
+    }
 
     #[test]
     fn whatever_is_stored_comes_back_and_leaves_nothing_behind() {

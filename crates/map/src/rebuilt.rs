@@ -27,7 +27,6 @@ impl Map {
         map.catalog_changed_at = now;
         map.copys_trail = self.trail.clone();
         map.unsure_removals = self.removed_buckets.clone();
-        map.leaps = Default::default();
         map.forget_floors_before(now);
         let renewed = self.partitions().map(|(_, mut partition)| {
             partition.reseated(now);

@@ -16,6 +16,8 @@ use crate::regressions::rot_at_a;
 use crate::stage::*;
 
 const FOUNDERS: [NodeId; 5] = [A, B, C, WRITER, READER];
+const E: NodeId = NodeId(7);
+const F: NodeId = NodeId(8);
 
 /// The registry, every folder and some drives, at one moment.
 #[derive(Clone)]
@@ -393,6 +395,56 @@ fn a_node_that_joined_after_the_backup_undoes_no_later_put() {
         backup.restore(&stage);
         start(&stage, FOUNDERS);
         expect_to_outlast_the_return(&stage, D, put_at_once(&stage).await?).await
+    });
+}
+
+/// Only nodes that joined after the backup have the last write. The restored cluster raises its floor
+/// before they return. Gives what was written, and what is found in the end.
+async fn leap_over_a_write(stage: &Stage, deletes: bool) -> Result<[Option<Value>; 2], Violation> {
+    let backup = Backup::with_drives_of(stage, &[A, B, C]).await;
+    for _ in [D, E, F] {
+        stage.add_newcomer().await?;
+    }
+    let leavers = [A, B, C].map(|node| stage.disk(node).id);
+    stage.order(Operation::Drain(leavers.into())).await?;
+    until("all have left", || !stage.holders(KEY).iter().any(|it| leavers.contains(it))).await?;
+    stage.until_whole().await?;
+    for _ in 0..4 {
+        stage.raise_the_floor().await?;
+    }
+    let written = match deletes {
+        true => stage.client(WRITER).delete(KEY).await.map(|_| None).expect("all are well"),
+        false => Some(put_at_once(stage).await?),
+    };
+    backup.restore(stage);
+    start(stage, FOUNDERS);
+    until("all serve", || [A, B, C].into_iter().all(|node| serves(stage, node))).await?;
+    stage.raise_the_floor().await?;
+
+    start(stage, [D, E, F]);
+    let with = [D, E, F].map(|node| format!("n{}", node.0)).into();
+    stage.order(Operation::RebuildRegistry { without: Vec::new(), with }).await?;
+    until("all have handed over", || stage.map().unheard().next().is_none()).await?;
+    sleep(ms(10_000)).await;
+    stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+    sleep(ms(5000)).await;
+    Ok([written, stage.client(READER).get_salvaged(KEY).await.expect("all are well")])
+}
+
+#[test]
+fn a_floor_that_has_leapt_over_a_put_does_not_erase_it() {
+    holds_uncached(async |stage| match leap_over_a_write(&stage, false).await? {
+        [written, found] if written == found => Ok(()),
+        _ => Err(Violation("the put has been erased".into())),
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: disk N has no mark, and lacks")]
+fn known_issue_a_floor_that_has_leapt_over_a_delete_undoes_it() {
+    holds_uncached(async |stage| match leap_over_a_write(&stage, true).await? {
+        [_, None] => Ok(()),
+        _ => Err(Violation("the deleted value is back".into())),
     });
 }
 
