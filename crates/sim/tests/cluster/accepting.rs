@@ -6,7 +6,7 @@ use cairn_disk::{Faults, Image};
 use cairn_map::{Disk, Presence};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::{Drive, Message, REGISTRY};
+use cairn_sim::cluster::machinery::{Drive, Hang, Message, REGISTRY};
 use cairn_sim::cluster::{Value, ms, until};
 
 use crate::stage::*;
@@ -217,6 +217,36 @@ fn a_damaged_disk_that_takes_longer_to_examine_than_the_command_waits_is_given_u
         until("it is kept", || matches!(states()[0].1, DiskState::Kept(_))).await?;
         drive_of_a(&stage).set_slowdown(20_000);
         assert_eq!(stage.operate(READER, Operation::AcceptSurvivors).await, Ok(()));
+        drive_of_a(&stage).set_slowdown(1);
+        Ok(())
+    });
+}
+
+/// Each `replace` has the disk examined anew. No command may add a second attempt to that.
+#[test]
+fn so_it_is_if_the_operator_keeps_trying_to_replace_it() {
+    holds_in_production(async |stage| {
+        leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        damage_beyond_opening(&stage);
+        set_failed(&stage, false);
+        let state = || stage.machine(A).host().expect("it runs").disks().remove(0).1;
+        until("it is lost", || stage.disk(A).is_lost()).await?;
+        sleep(ms(1000)).await;
+        drive_of_a(&stage).set_hang(Some(Hang::Reads));
+        stage.machine(A).offer_drives();
+        until("it is being examined", || state() == DiskState::Opening).await?;
+        let end_the_attempt = async {
+            sleep(ms(500)).await;
+            // The next attempt begins by asking the registry, which leaves time to slow it down.
+            drive_of_a(&stage).set_hang(None);
+            let began = stage.hold(A, [REGISTRY], "Read");
+            sleep(ms(200)).await;
+            drive_of_a(&stage).set_slowdown(20_000);
+            began.release();
+        };
+        let (accepted, ()) =
+            futures::join!(stage.operate(READER, Operation::AcceptSurvivors), end_the_attempt);
+        assert_eq!(accepted, Ok(()));
         drive_of_a(&stage).set_slowdown(1);
         Ok(())
     });

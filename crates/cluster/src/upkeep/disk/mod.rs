@@ -357,6 +357,8 @@ impl Host {
                 failing_since = failing_since.or(Some(now)).filter(|_| slot.is_failing);
                 slot.has_long_failed =
                     failing_since.is_some_and(|since| now - since >= self.upkeep.rebuild_after);
+                // It would not have been asked for, had this been known.
+                slot.retry_wanted &= is_held_up || !slot.holds_no_disk();
             });
             self.set_state(&spec.path, state.clone());
             if matches!(failure, OpenFailure::Lasting(_))
