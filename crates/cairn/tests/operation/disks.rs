@@ -220,3 +220,13 @@ fn a_node_that_started_with_no_disks_takes_one() {
     cluster.admin(&["add", "n4", "--yes"]).unwrap();
     wait_until_in_service(&cluster, &cluster.manifest.nodes[3].disks[0]);
 }
+
+#[test]
+#[should_panic(expected = "the deleted file to be noticed")]
+fn known_issue_a_disk_file_that_is_deleted_under_its_node_counts_as_a_copy() {
+    let cluster = Cluster::dev(&[]);
+    let disk = &cluster.manifest.nodes[0].disks[0];
+    wait_until_in_service(&cluster, disk);
+    fs::remove_file(disk).unwrap();
+    cluster.wait_for_status("the deleted file to be noticed", |status| !status.troubles.is_empty());
+}

@@ -724,3 +724,32 @@ fn a_full_member_keeps_its_blocks_and_copies_the_loss_of_the_same_write_once_it_
         until_it_is_mended(&stage).await
     });
 }
+
+/// No copy of [`KEY`] can be read while the first `count` members are drained. Gives what ends the
+/// fault of each.
+async fn drain_while_unreadable(
+    stage: &Stage,
+    count: usize,
+) -> Result<Vec<impl FnOnce() + use<>>, Violation> {
+    for _ in 0..count {
+        stage.add_newcomer().await?;
+    }
+    stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+    stage.until_whole().await?;
+    let rot = [A, B, C].map(|node| rot_for_a_while(stage, node, 100, 100));
+    let passes = futures::future::join_all(rot).await;
+    let leavers = Vec::from_iter([A, B, C][..count].iter().map(|&node| stage.disk(node).id));
+    stage.order(Operation::Drain(leavers.clone())).await?;
+    until("they have left", || stage.holders(KEY).iter().all(|it| !leavers.contains(it))).await?;
+    sleep(ms(10_000)).await;
+    Ok(passes)
+}
+
+#[test]
+#[should_panic(expected = "all say: stuck since N.Ns: a get gives Err(Damaged)")]
+fn known_issue_a_move_erases_every_copy_that_cannot_be_read_just_then() {
+    holds_uncached(async |stage| {
+        drain_while_unreadable(&stage, 3).await?.into_iter().for_each(|pass| pass());
+        until_it_is_mended(&stage).await
+    });
+}
