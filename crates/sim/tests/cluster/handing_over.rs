@@ -746,10 +746,77 @@ async fn drain_while_unreadable(
 }
 
 #[test]
-#[should_panic(expected = "all say: stuck since N.Ns: a get gives Err(Damaged)")]
-fn known_issue_a_move_erases_every_copy_that_cannot_be_read_just_then() {
+fn a_move_erases_no_copy_that_cannot_be_read_just_then() {
     holds_uncached(async |stage| {
         drain_while_unreadable(&stage, 3).await?.into_iter().for_each(|pass| pass());
+        until_it_is_mended(&stage).await?;
+        until("all have handed over", || stage.map().disks().all(|it| it.leftover.is_empty())).await
+    });
+}
+
+/// The copies that stay behind have rotted for good, and it is the fault of a leaver that passes.
+#[test]
+fn any_one_of_the_unreadable_copies_mends_the_members_after_a_move() {
+    for count in [1, 2, 3] {
+        holds_uncached(async move |stage| {
+            drain_while_unreadable(&stage, count).await?.remove(0)();
+            until_it_is_mended(&stage).await
+        });
+    }
+}
+
+#[test]
+fn a_disk_that_keeps_an_unreadable_copy_forgets_the_rest_and_says_what_ends_the_wait() {
+    for ending in ["put", "delete", "declare-lost"] {
+        holds_uncached(async move |stage| {
+            stage.client(WRITER).put("later in order", 10).await.expect("all are well");
+            drop(drain_while_unreadable(&stage, 1).await?);
+            let (disk, autopsy) = (stage.disk(A).id, stage.machine(A).drives()[0].contents());
+            assert_eq!(autopsy.autopsy().stat(&stage.store_key("later in order")), None);
+            assert!(stage.operate(READER, Operation::ForgetDisks(vec![disk])).await.is_err());
+            let advice = async || {
+                let found = stage.machine(READER).perform(async |host| host.diagnose().await).await;
+                let mut lines =
+                    found.into_iter().flat_map(|it| [it.troubles, it.warnings].concat());
+                lines.find(|it| it.contains("cannot finish handing over"))
+            };
+            let told = advice().await.expect("the wait is named");
+            assert!(told.contains(&format!("{KEY:?}")) && told.contains("declare-lost"), "{told}");
+            match ending {
+                "put" => stage.put().await?,
+                "delete" => stage.client(WRITER).delete(KEY).await.expect("all are there"),
+                _ => stage.order(Operation::DeclareLost(vec![disk])).await?,
+            }
+            until_nothing(advice).await?;
+            let is_free = |it: &cairn_map::Disk| it.is_lost() || it.leftover.is_empty();
+            until("A is free", || stage.map().disk(disk).is_none_or(is_free)).await
+        });
+    }
+}
+
+/// The members' own copies have rotted for good, each where the fault of A lies.
+#[test]
+#[should_panic(expected = "all say: stuck since N.Ns: a get gives Err(Damaged)")]
+fn known_issue_an_unreadable_copy_is_erased_if_three_members_have_damaged_ones() {
+    holds_uncached(async |stage| {
+        let away = leave_with_a_put(&stage, 1000).await?;
+        rot_byte(&stage, &[B, C, D], 100).await;
+        let pass = rot_for_a_while(&stage, A, 100, 100).await;
+        drop(away);
+        sleep(ms(10_000)).await;
+        pass();
+        until_it_is_mended(&stage).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: stuck since N.Ns: a get gives Err(Damaged)")]
+fn known_issue_an_unreadable_copy_is_erased_with_a_disk_that_is_lost() {
+    holds_uncached(async |stage| {
+        let pass = drain_while_unreadable(&stage, 1).await?.remove(0);
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        sleep(ms(10_000)).await;
+        pass();
         until_it_is_mended(&stage).await
     });
 }

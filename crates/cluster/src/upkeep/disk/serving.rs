@@ -34,6 +34,8 @@ pub(in crate::upkeep) struct ServingDisk {
     pub lacks_room: Mutex<[bool; 2]>,
     /// For each lane, the lost disk that its last round waited for.
     pub awaited: Mutex<[Option<String>; 2]>,
+    /// What the last pass over its leftovers kept because it could not be read, in words.
+    pub unreadable: Mutex<Option<String>>,
     /// The bytes of copies that are on their way here.
     pub arriving: Budget,
     pub watchdog: Arc<Watchdog>,
@@ -124,6 +126,7 @@ impl Host {
             turned_back: Notify::new(),
             lacks_room: Mutex::default(),
             awaited: Mutex::default(),
+            unreadable: Mutex::default(),
             arriving: Budget::new(u64::MAX),
             watchdog,
             stamp,
