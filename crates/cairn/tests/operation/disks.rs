@@ -7,7 +7,7 @@ use cairn::{DiskState, Status};
 use cairn_disk::{Control, Faults};
 
 use crate::NO_FAILURES;
-use crate::harness::{Cluster, EtcdCluster, Load, Signal};
+use crate::harness::{Cluster, EtcdCluster, Load, Signal, eventually};
 
 /// Of the latest disk at `path`.
 pub fn state(status: &Status, path: &Path) -> Option<(DiskState, usize)> {
@@ -221,12 +221,47 @@ fn a_node_that_started_with_no_disks_takes_one() {
     wait_until_in_service(&cluster, &cluster.manifest.nodes[3].disks[0]);
 }
 
+fn is_missed(status: &Status) -> bool {
+    status.troubles.iter().any(|it| it.contains("no longer at its path"))
+}
+
 #[test]
-#[should_panic(expected = "the deleted file to be noticed")]
-fn known_issue_a_disk_file_that_is_deleted_under_its_node_counts_as_a_copy() {
-    let cluster = Cluster::dev(&[]);
+fn a_disk_file_that_is_deleted_under_its_node_is_rebuilt_elsewhere_and_can_be_replaced() {
+    let cluster = Cluster::dev(&["--set", "cluster.rebuild_after=10s"]);
     let disk = &cluster.manifest.nodes[0].disks[0];
     wait_until_in_service(&cluster, disk);
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    load.wait_for_progress();
     fs::remove_file(disk).unwrap();
-    cluster.wait_for_status("the deleted file to be noticed", |status| !status.troubles.is_empty());
+    let status = cluster.wait_for_status("the deleted file to be noticed and rebuilt", |status| {
+        status.warnings.iter().any(|it| it.contains("no longer at its path"))
+            && matches!(state(status, disk), Some((_, 0)))
+    });
+
+    let mut disks = status.nodes.iter().flat_map(|node| &node.disks);
+    let id = disks.rfind(|it| it.path == *disk).and_then(|it| it.id).unwrap();
+    cluster.admin(&["declare-lost", "n1", &id.to_string(), "--yes"]).unwrap();
+    eventually("it to be replaced", || {
+        cluster.admin(&["replace", "n1", disk.to_str().unwrap(), "--yes"])
+    });
+    wait_until_in_service(&cluster, disk);
+    assert!(disk.exists());
+    assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
+}
+
+/// Each may have the last copy, so none is closed.
+#[test]
+fn disks_that_all_leave_their_paths_are_a_trouble_and_serve_until_they_are_put_back() {
+    let cluster = Cluster::dev(&[]);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    s3.put("key", b"value").unwrap();
+    let disks = || cluster.manifest.nodes.iter().flat_map(|node| &node.disks);
+    disks().for_each(|disk| fs::rename(disk, disk.with_extension("away")).unwrap());
+    cluster.wait_for_status("the files to be missed", is_missed);
+    s3.put("another", b"value").unwrap();
+
+    disks().for_each(|disk| fs::rename(disk.with_extension("away"), disk).unwrap());
+    cluster
+        .wait_for_status("all to be well", |it| it.troubles.is_empty() && it.warnings.is_empty());
 }

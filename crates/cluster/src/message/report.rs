@@ -79,8 +79,8 @@ pub struct DiskReport {
     pub damaged: u64,
     /// Whether its last round stopped for lack of room.
     pub lacks_room: bool,
-    /// Whether its drive has stopped answering, with no error.
-    pub hung: bool,
+    /// Whether its drive has stopped answering, with no error, or has left its path.
+    pub unfit: bool,
 }
 
 impl NodeReport {
@@ -120,7 +120,7 @@ impl NodeReport {
                 capacity_bytes,
                 damaged,
                 lacks_room,
-                hung: false,
+                unfit: false,
             }
         };
         let disks = disks.into_iter().map(convert).collect();

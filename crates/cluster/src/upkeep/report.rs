@@ -86,7 +86,7 @@ impl Host {
                 match report.disk(disk.id).filter(|it| it.serving && it.opened_at == disk.opened_at)
                 {
                     None => troubles.push(format!("{place} is not serving")),
-                    Some(it) if it.hung || report.cannot_save => {
+                    Some(it) if it.unfit || report.cannot_save => {
                         troubles.push(format!("{place} can take no writes"));
                     }
                     Some(DiskReport { damaged: 0, .. }) => {}

@@ -76,7 +76,7 @@ impl Liveness {
 
     /// Whether a disk can do its work. One that cannot counts as unheard, just as a dead one.
     fn works(&self, node: NodeId, report: &NodeReport, disk: &DiskReport) -> bool {
-        disk.serving && !disk.hung && !report.cannot_save && !self.cut_off.contains(&node)
+        disk.serving && !disk.unfit && !report.cannot_save && !self.cut_off.contains(&node)
     }
 
     fn is_recent(&self, heard: &Heard, upkeep: &Upkeep) -> bool {

@@ -48,6 +48,10 @@ impl Device for Fenced {
         self.device.now()
     }
 
+    fn is_in_place(&self) -> bool {
+        self.device.is_in_place()
+    }
+
     fn submit(&self, io: Io, sink: &Sink) {
         let is_counted = matches!(io.command, Command::Write { .. } | Command::Flush);
         let mut is_admitted = false;

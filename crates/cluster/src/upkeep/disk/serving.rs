@@ -81,13 +81,22 @@ impl ServingDisk {
             capacity_bytes: stats.capacity_bytes,
             damaged: self.replica.damaged_count() as u64,
             lacks_room: self.lacks_room.lock().contains(&true),
-            hung: self.watchdog.is_hung(),
+            unfit: self.watchdog.is_hung() || self.watchdog.is_displaced(),
         }
     }
 
     pub fn problem(&self) -> Option<String> {
         if self.watchdog.is_hung() {
             return Some(format!("the drive of {} has stopped answering; replace it", self.id()));
+        }
+        // It stays open, as it may have the last copy of something.
+        if self.watchdog.is_displaced() {
+            return Some(format!(
+                "{} is no longer at its path, and all that it has is gone once this node stops; put \
+                 it back, or else wait until other disks have its partitions, `declare-lost` it and \
+                 `replace` it",
+                self.id()
+            ));
         }
         if let Some(lost) = self.awaited.lock().iter().flatten().next() {
             return Some(format!(

@@ -1,4 +1,4 @@
-//! Noticing a drive that has stopped answering, and gives no error.
+//! Noticing a drive that has stopped answering, and gives no error, or that has left its path.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -24,6 +24,7 @@ pub(in crate::upkeep) struct Watchdog {
     checked: Mutex<Arc<Cohort>>,
     is_hung: AtomicBool,
     has_hung: Notify,
+    is_displaced: AtomicBool,
 }
 
 #[derive(Default)]
@@ -36,13 +37,18 @@ struct Cohort {
 
 impl Watchdog {
     pub fn new(device: Arc<dyn Device>) -> Arc<Self> {
-        let (recent, checked, is_hung, has_hung) = Default::default();
-        Arc::new(Self { device, recent, checked, is_hung, has_hung })
+        let (recent, checked, is_hung, has_hung, is_displaced) = Default::default();
+        Arc::new(Self { device, recent, checked, is_hung, has_hung, is_displaced })
     }
 
     /// Whether the last check failed. A drive that answers once a minute never passes one.
     pub fn is_hung(&self) -> bool {
         self.is_hung.load(SeqCst)
+    }
+
+    /// Whether its path no longer led to it at the last check. It would be missing at the next start.
+    pub fn is_displaced(&self) -> bool {
+        self.is_displaced.load(SeqCst)
     }
 
     /// Whether every request has ended.
@@ -83,6 +89,8 @@ impl Watchdog {
                 self.has_hung.notify_waiters();
                 cohort.ended().await;
             }
+            // This blocks, so it is asked only of a drive that has just answered.
+            self.is_displaced.store(!self.is_in_place(), SeqCst);
         }
     }
 
@@ -115,6 +123,10 @@ impl Device for Watchdog {
 
     fn now(&self) -> Duration {
         self.device.now()
+    }
+
+    fn is_in_place(&self) -> bool {
+        self.device.is_in_place()
     }
 
     fn submit(&self, io: Io, sink: &Sink) {
