@@ -16,7 +16,7 @@ have stored bytes of their own, or none lists it any more. The move itself ends 
 `a_disk_that_keeps_an_unreadable_copy_forgets_the_rest_and_says_what_ends_the_wait`.
 
 **Cost.** While it keeps a key, the disk has not handed over that partition. So a drain does not end, `forget` is refused, the disk cannot take a seat there again, and it goes through
-its index again and again. If members of that partition then lose their writes, `accept-survivors` waits for it too, as do members that have all crashed. No format or message has changed.
+its index again and again. No format or message has changed.
 
 ## What is left
 
@@ -27,3 +27,6 @@ Both take a fault that passes on one disk, and lasting damage to the same block 
 
 To keep these too would go against `a_member_whose_fault_passes_is_mended_by_what_a_disk_has_left_with_it` and `a_lost_disk_mends_the_last_member_or_gives_up_a_block_that_both_lack`,
 which demand that such a hand-over ends. And `declare-lost` would no longer end the wait.
+
+**The copy also goes if the partition gives errors until the disk has handed over**: after `rebuild-registry`, in a doubt, or when members that have lost writes wait for former ones.
+At first it stayed then too, and a random run never came out of its rebuild. To keep it, the map would have to tell a disk that has handed over from one that has forgotten. This has no test yet.
