@@ -86,7 +86,7 @@ impl Host {
                 match report.disk(disk.id).filter(|it| it.serving && it.opened_at == disk.opened_at)
                 {
                     None => troubles.push(format!("{place} is not serving")),
-                    Some(it) if it.hung || report.cannot_save => {
+                    Some(it) if it.unfit || report.cannot_save => {
                         troubles.push(format!("{place} can take no writes"));
                     }
                     Some(DiskReport { damaged: 0, .. }) => {}
@@ -123,6 +123,7 @@ impl Host {
         let unreported = self.unreported.lock().clone().filter(is_lasting).map(|(_, why)| why);
         for disk in &serving {
             problems.extend(disk.problem());
+            problems.extend(disk.unreadable.lock().clone());
             self.note(disk.report());
         }
         let stuck = self.disks().into_iter().filter(|(_, state)| state.is_problem());
