@@ -69,6 +69,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
+| [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | **partly fixed** |
+| [An object that is replaced just as the clocks reach its date shares it](clocks-reach-a-date-in-the-future.md) | **open** |
+| [With right clocks, a paused write is dated in the future](a-paused-write-is-dated-in-the-future.md) | fixed |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | **partly fixed** |
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
 | [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |

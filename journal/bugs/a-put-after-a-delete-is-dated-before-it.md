@@ -1,6 +1,6 @@
 # A put after a delete is dated before the deleted object
 
-Kind: wrong answer. Status: partly fixed. Found by: the independent check of the promises.
+Kind: wrong answer. Status: partly fixed. Found by: the independent check of the promises; the gaps in the fix, by testers who had not written it.
 
 ## How it showed
 
@@ -41,11 +41,10 @@ Each has a `known_issue_` test in `clocks.rs`. All take an object that is dated 
 | An object that an earlier release deleted is followed by an earlier date. | That release kept the date nowhere: it leaves the same tombstone whatever the date was. Only dating every new object ahead would cover it. |
 | If a disk has deleted over 2,048 objects whose dates are still ahead, its new objects are dated ahead too, by 15 minutes at most. So are those of a bucket that is made again, if the old one had over 512. | Clocks can go back at any time, so any date may come to matter. To be exact, a disk would have to keep one for every name that it has ever deleted. With less, a forgotten name gets either a date that may be too late or one that may be too early, and only the second gives 304 for new bytes. |
 | In that case, or with half as many wild dates, a forgotten date that is over 15 minutes ahead is followed by an earlier one. | The same. To follow it would date every new object on that disk as far ahead, which may be years. |
-| A key that is written many times a second runs up to the limit. If the clocks then go back by 2 s, it gains a second with each put, without limit. One clock that is 5 s fast, and two restarts of another node, took it 4 hours ahead. No delete undoes that. | To hold the date would give 304 for new bytes until the clocks are back. To pass it once a second takes the time of the last write, which is kept nowhere. |
 
 Attacked: the first fix, with staged scenes. A power cut between the tombstone and its date lost the date; a wild date hid every later one; an object dated over 15 minutes ahead was overwritten by an earlier one; and with right clocks a slow conditional put was dated ahead. Those are fixed.
 The table and the passing on of a bucket's dates held on real processes, with power cuts, wiped and full disks, and the data of both earlier releases.
-But with right clocks, a conditional put whose node was paused for 1.4 s was dated ahead, as the voters' clocks seemed slow. It now asks the clocks again, which costs a round trip (`a_paused_conditional_put_is_not_dated_in_the_future_while_all_clocks_are_right`).
+But [a paused write was dated ahead](a-paused-write-is-dated-in-the-future.md), [a busy key ran away](a-busy-key-runs-ahead-of-the-clocks.md), and [a date is shared as the clocks reach it](clocks-reach-a-date-in-the-future.md).
 
 ## Test
 
@@ -65,6 +64,6 @@ None of this was timed.
 - Deleting an object writes one more record, under the same flush, unless the object is older than the disk's bound. A delete, or reserving a claim, looks up one more key.
 - A disk takes about 250 KB more memory, and 130 KB of room. One of under 32 MiB keeps fewer dates. The disk format is the same: the dates are tombstones under local keys.
 - A disk that joins a partition reads up to 50 KB more from each source. Removing a bucket reads as much from every disk, has each scan the bucket once more, and writes up to 513 records to each. It gets 503 if that takes over 5 s.
-- A delete no longer ends a wrong date. A name that is over 15 minutes ahead gains a second with each put until the clocks catch up.
+- A delete no longer ends a wrong date. A name that is over 23 minutes ahead gains a second with each put until the clocks catch up.
 - A disk whose clock falls 30 minutes behind takes sound dates for wild ones, and may drop them.
 - Load can keep a bound ahead once it is: over 2,048 deletes a second on one disk, of objects that are under a second old.

@@ -15,7 +15,8 @@ use crate::{Instant, Node};
 
 /// Clients see dates in whole seconds.
 const SECOND_MS: u64 = 1000;
-/// The milliseconds of a date that a write has pushed ahead within the limit, and of no other.
+/// The milliseconds of a date that a write has pushed ahead within the limit. Each second by which
+/// it was beyond the limit takes two off. So pushed dates are odd, and all others are made even.
 const PUSHED_MS: u64 = 999;
 /// The end of the year 9999. HTTP has no later date.
 const LAST_DATE_MS: u64 = 253_402_300_799_000;
@@ -84,7 +85,7 @@ impl Dating {
         // One that has been pushed up to the limit must stay, and no other may look like that.
         let is_near = date_ms <= now_ms.saturating_add(SECOND_MS);
         match self.is_strictly_later && date_ms == replaced_ms && is_near {
-            true => date_ms + 1 + u64::from((date_ms + 1) % SECOND_MS == PUSHED_MS),
+            true => (date_ms + 1).next_multiple_of(2),
             false => date_ms,
         }
     }
@@ -92,22 +93,26 @@ impl Dating {
 
 /// An object that a wrong clock has dated in the future must be replaced by one of a later second.
 ///
-/// A key that is written many times a second would thus run ahead without end. So a date that writes
-/// have pushed up to the limit stays until the limit has moved on: as with right clocks, two writes
-/// within a second share it. Any other date is passed, however far ahead it is.
+/// A key that is written many times a second would thus run ahead without end. So at the limit or
+/// beyond, a date is passed only once in each second of the clocks: as with right clocks, two writes
+/// within a second share it. Its milliseconds show in which second it was pushed. A date that is too
+/// far ahead for them to show that is always passed.
 fn date_after(replaced_ms: u64, now_ms: u64) -> u64 {
-    let is_pushed = |date_ms| date_ms % SECOND_MS == PUSHED_MS;
     if replaced_ms <= now_ms.saturating_add(SECOND_MS) {
-        return replaced_ms.max(now_ms - u64::from(is_pushed(now_ms)));
+        return replaced_ms.max(now_ms - now_ms % 2);
     }
+    let limit_s = now_ms.saturating_add(MAX_LEAD_MS) / SECOND_MS;
+    let pushed = |date_s: u64, limit_s: u64| {
+        let mark_ms = PUSHED_MS.checked_sub(2 * date_s.saturating_sub(limit_s))?;
+        Some(date_s * SECOND_MS + mark_ms)
+    };
     let replaced_s = replaced_ms.min(LAST_DATE_MS - SECOND_MS) / SECOND_MS;
-    let next_ms = (replaced_s + 1) * SECOND_MS;
-    match replaced_s.checked_sub(now_ms.saturating_add(MAX_LEAD_MS) / SECOND_MS) {
-        None => next_ms + PUSHED_MS,
-        // The clocks of the last write may have been in the next second already.
-        Some(0 | 1) if is_pushed(replaced_ms) => replaced_ms,
-        Some(_) => next_ms,
+    // The clocks of the last write may have been in the next second already.
+    let if_just_pushed = [limit_s, limit_s + 1].map(|it| pushed(replaced_s, it));
+    if replaced_s >= limit_s && if_just_pushed.contains(&Some(replaced_ms)) {
+        return replaced_ms;
     }
+    pushed(replaced_s + 1, limit_s).unwrap_or((replaced_s + 1) * SECOND_MS)
 }
 
 #[cfg(test)]
@@ -123,7 +128,7 @@ mod tests {
         assert_eq!(last, 19_999 + MAX_LEAD_MS);
         assert_eq!(date_after(last, 21_999), last + SECOND_MS);
         assert_eq!(date_after(last, 19_500), last);
-        assert_eq!(date_after(last, 9_000), 20_000 + MAX_LEAD_MS);
+        assert_eq!(date_after(last, 9_000), 20_000 + MAX_LEAD_MS + PUSHED_MS - 2 * 11);
         assert_eq!(date_after(LAST_DATE_MS, 9_000), LAST_DATE_MS);
     }
 
@@ -131,6 +136,39 @@ mod tests {
     fn a_busy_key_stays_at_the_limit_though_its_writers_clocks_differ() {
         let last = (9_000..60_000).map(|it| it - it % 3 * 450).fold(17_000, date_after);
         assert_eq!(last, 59_999 + MAX_LEAD_MS);
+    }
+
+    #[test]
+    fn after_clocks_go_back_a_busy_key_gains_one_second_in_each_second() {
+        for back_s in 2..490 {
+            let mut date_ms = 1_000_999 + MAX_LEAD_MS;
+            for now_s in (1000 - back_s..).take(20) {
+                let first_ms = date_after(date_ms, now_s * SECOND_MS);
+                assert_eq!(first_ms / SECOND_MS, date_ms / SECOND_MS + 1);
+                let clocks_ms = (0..SECOND_MS).map(|it| now_s * SECOND_MS + it - it % 3 * 450);
+                date_ms = clocks_ms.fold(first_ms, date_after);
+                assert_eq!(date_ms, first_ms);
+            }
+        }
+    }
+
+    #[test]
+    fn beyond_the_limit_a_date_is_passed_in_every_later_second() {
+        for ahead_ms in (MAX_LEAD_MS..2 * MAX_LEAD_MS).step_by(997) {
+            let first_ms = date_after(0, ahead_ms);
+            let second_ms = date_after(first_ms, 0);
+            for now_ms in (SECOND_MS..first_ms - SECOND_MS).step_by(1000) {
+                for date_ms in [first_ms, second_ms] {
+                    assert!(date_after(date_ms, now_ms) / SECOND_MS > date_ms / SECOND_MS);
+                }
+            }
+        }
+    }
+
+    /// An old date that the clocks have nearly reached looks just like these.
+    #[test]
+    fn clocks_that_differ_by_under_a_second_push_no_date_ahead() {
+        assert!((9_000..60_000).map(|it| it - it % 3 * 450).fold(0, date_after) < 60_000);
     }
 
     #[test]

@@ -665,22 +665,78 @@ fn known_issue_a_date_over_15_minutes_ahead_that_is_crowded_out_is_followed_by_a
     });
 }
 
-/// The key runs up to the limit, and is beyond it once the clocks are put right.
+/// Runs the key up to the limit, and puts the clocks back so that it is beyond.
+async fn run_up_and_step_back(stage: &Stage, step_ms: i64) -> Played {
+    put_ahead(stage, 15 * 60 * 1000 - 10_000 + step_ms).await?;
+    set_clocks(stage, step_ms);
+    for _ in 0..30 {
+        stage.put().await?;
+    }
+    set_clocks(stage, 0);
+    Ok(())
+}
+
+async fn expect_a_lead_under(stage: &Stage, beyond_limit_ms: u64) {
+    let now_ms = stage.machine(READER).life().expect("it runs").runtime.wall_ms();
+    assert!(date_ms(stage).await < now_ms + 15 * 60 * 1000 + beyond_limit_ms, "it has run away");
+}
+
 #[test]
-#[should_panic(expected = "all say: it has run away")]
-fn known_issue_a_busy_key_runs_ahead_without_limit_after_clocks_go_back_a_few_seconds() {
+fn a_busy_key_does_not_run_away_after_clocks_go_back_a_few_seconds() {
     holds(async |stage| {
-        put_ahead(&stage, 15 * 60 * 1000 - 5000).await?;
-        set_clocks(&stage, 5000);
-        for _ in 0..30 {
-            stage.put().await?;
-        }
-        set_clocks(&stage, 0);
+        run_up_and_step_back(&stage, 5000).await?;
         for _ in 0..60 {
             stage.put().await?;
         }
+        expect_a_lead_under(&stage, 30_000).await;
+        for _ in 0..60 {
+            stage.client(WRITER).delete(KEY).await.expect("all are well");
+            stage.client(WRITER).put_if(KEY, 100, Condition::Absent).await.expect("all are well");
+        }
+        sleep(ms(100)).await;
+        expect_a_lead_under(&stage, 30_000).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_busy_key_still_gets_later_dates_after_clocks_go_back() {
+    holds(async |stage| {
+        run_up_and_step_back(&stage, 60_000).await?;
+        for _ in 0..5 {
+            sleep(ms(1100)).await;
+            let old_ms = date_ms(&stage).await;
+            stage.put().await?;
+            expect_a_later_second(&stage, old_ms).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: it has run away")]
+fn known_issue_a_busy_key_runs_ahead_without_limit_after_clocks_go_back_ten_minutes() {
+    holds(async |stage| {
+        run_up_and_step_back(&stage, TEN_MINUTES_MS).await?;
+        for _ in 0..60 {
+            stage.put().await?;
+        }
+        expect_a_lead_under(&stage, TEN_MINUTES_MS as u64 + 30_000).await;
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: the new object passes for the old")]
+fn known_issue_an_object_that_is_replaced_just_as_the_clocks_reach_its_date_shares_it() {
+    holds(async |stage| {
+        put_ahead(&stage, 20_000).await?;
+        sleep(ms(100)).await;
+        let old_ms = date_ms(&stage).await;
         let now_ms = stage.machine(READER).life().expect("it runs").runtime.wall_ms();
-        assert!(date_ms(&stage).await < now_ms + 15 * 60 * 1000 + 30_000, "it has run away");
+        sleep(ms(old_ms / 1000 * 1000 + 100 - now_ms)).await;
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
         Ok(())
     });
 }
