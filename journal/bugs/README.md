@@ -28,6 +28,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **partly fixed** |
 | [After `accept-survivors`, a backup's objects are taken for deleted](a-backup-after-the-acceptance.md) | **partly fixed** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
+| [A move erases every copy of an object that cannot be read just then](a-move-erases-unreadable-copies.md) | **partly fixed** |
+| [A disk file that is deleted under a running node goes on counting as a copy](a-deleted-disk-file-counts-as-a-copy.md) | fixed |
 | [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
 | [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
@@ -67,6 +69,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
+| [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | **partly fixed** |
+| [An object that is replaced just as the clocks reach its date shares it](clocks-reach-a-date-in-the-future.md) | **open** |
+| [With right clocks, a paused write is dated in the future](a-paused-write-is-dated-in-the-future.md) | fixed |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | **partly fixed** |
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
 | [A deleted value returns when every disk with its tombstone is destroyed and the registry is restored](every-tombstone-gone-and-the-registry-restored.md) | **open** |

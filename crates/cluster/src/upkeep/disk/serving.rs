@@ -34,6 +34,8 @@ pub(in crate::upkeep) struct ServingDisk {
     pub lacks_room: Mutex<[bool; 2]>,
     /// For each lane, the lost disk that its last round waited for.
     pub awaited: Mutex<[Option<String>; 2]>,
+    /// What the last pass over its leftovers kept because it could not be read, in words.
+    pub unreadable: Mutex<Option<String>>,
     /// The bytes of copies that are on their way here.
     pub arriving: Budget,
     pub watchdog: Arc<Watchdog>,
@@ -79,13 +81,22 @@ impl ServingDisk {
             capacity_bytes: stats.capacity_bytes,
             damaged: self.replica.damaged_count() as u64,
             lacks_room: self.lacks_room.lock().contains(&true),
-            hung: self.watchdog.is_hung(),
+            unfit: self.watchdog.is_hung() || self.watchdog.is_displaced(),
         }
     }
 
     pub fn problem(&self) -> Option<String> {
         if self.watchdog.is_hung() {
             return Some(format!("the drive of {} has stopped answering; replace it", self.id()));
+        }
+        // It stays open, as it may have the last copy of something.
+        if self.watchdog.is_displaced() {
+            return Some(format!(
+                "{} is no longer at its path, and all that it has is gone once this node stops; put \
+                 it back, or else wait until other disks have its partitions, `declare-lost` it and \
+                 `replace` it",
+                self.id()
+            ));
         }
         if let Some(lost) = self.awaited.lock().iter().flatten().next() {
             return Some(format!(
@@ -124,6 +135,7 @@ impl Host {
             turned_back: Notify::new(),
             lacks_room: Mutex::default(),
             awaited: Mutex::default(),
+            unreadable: Mutex::default(),
             arriving: Budget::new(u64::MAX),
             watchdog,
             stamp,
