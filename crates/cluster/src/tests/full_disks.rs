@@ -179,3 +179,16 @@ async fn a_crowd_of_deletes_does_not_all_count_on_the_same_room() {
     let asked = stage.calls("Room").await.len() / MEMBERS.len();
     assert!((100..500).contains(&asked), "{asked} have asked");
 }
+
+/// Only an answer can tell the coordinator that they have room again.
+#[tokio::test(start_paused = true)]
+async fn members_that_were_full_and_are_slow_to_answer_do_not_refuse_deletes_for_ever() {
+    let stage = Stage::new().await;
+    let node = &stage.client.node;
+    [1, 2, 3].into_iter().for_each(|it| node.health.set_nearly_full(cairn_map::DiskId(it), true));
+    let slow = Fate::Delayed(node.config.behind_after * 2);
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "RoomForEntry", slow)));
+    stage.client.delete(&stage.bucket, "absent").await.ok();
+    sleep(node.config.quorum_timeout).await;
+    assert_eq!(stage.client.delete(&stage.bucket, "absent").await.map(drop), Ok(()));
+}
