@@ -22,6 +22,12 @@ That applies to a lost disk, a copy of a disk and a former member. The map notes
 
 `sim/tests/cluster/accepted_losses.rs`. The three tests that expect a dispute failed before. The oracle has a new excuse for that error, `DisputedAfterAcceptance`.
 
+A tester broke it in two ways, on real nodes. Each is mended, and has a test there that failed before.
+
+- A conditional put that met the hand-over of a lost one on the same value was replaced by that: 65 of 247 in one run. The mark of a dispute is the top bit of `born`, so it lifted the lost one above. It is now spread only after its claim.
+  The excuse would have let that pass. It now holds only if the last acknowledged write may have been deleted or given up.
+- A later snapshot passed for an earlier one that had handed over, as both had one stamp. An image is now known by a digest of its objects' versions. That costs one more scan of its index, in a cluster that has had a doubt.
+
 ## Cost
 
 The map has a record for each accepted partition and each such image, for good, and a new change, `HandedOver`.

@@ -34,7 +34,7 @@ The check of marks has also lost its excuse for a conditional write whose tombst
 Three fixes have each brought a new, narrow one: `had_lapsed_when_passed_over` and `was_vetoed` in `last_copy.rs`, and a rolled-back disk that shows nothing yet in `versions.rs`.
 `was_vetoed` took any veto of the key. It now asks what the code asks: that very completion's veto, on a member, and no doubt. It still wants two drives, where the code is content with one.
 
-`DisputedAfterAcceptance` lets a disputed value give errors if it is from before [an accepted doubt](a-backup-after-the-acceptance.md), and a floor has risen since. The checks of marks and of versions treat such a value as they do absence.
+`DisputedAfterAcceptance` lets a disputed value give errors if it is from before [an accepted doubt](a-backup-after-the-acceptance.md), a floor has risen since, and it hides no value that was acknowledged after the doubt. The checks of marks and of versions treat such a value as they do absence.
 
 Any doubt used to pass once a rebuild had [lost a floor](accepting-after-a-forgotten-floor.md). Now only the one that is cast for that does.
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Disk, DiskId, Epoch, Map, PartitionId};
 
-/// A lost disk, or a copy of a disk: its id and the stamp that it shows.
+/// A lost disk, or a copy of a disk: its id and a digest of the versions of its objects.
 pub type ImageId = (DiskId, u64);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +49,11 @@ impl Acceptances {
 }
 
 impl Map {
+    /// Whether any partition is in doubt, or has had its survivors accepted.
+    pub fn has_had_doubts(&self) -> bool {
+        !self.doubted.is_empty() || !self.acceptances.last.is_empty()
+    }
+
     /// When the writes were born that may have been given up in partition `id` without a look at
     /// `image`, which has `seen` no later map.
     pub fn given_up_without_image(

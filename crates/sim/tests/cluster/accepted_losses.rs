@@ -112,6 +112,58 @@ fn a_conditional_put_after_the_acceptance_stands() {
     });
 }
 
+/// Both replace the same value, so their versions differ only in `born`, where a dispute is marked.
+#[test]
+fn a_conditional_put_that_meets_the_hand_over_of_a_lost_one_stands() {
+    holds(async |stage| {
+        let first = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+        stage.until_whole().await?;
+        stage.let_reports_pass().await;
+        let earlier = [A, B, C].map(|node| (node, stage.snapshot(node)));
+        let replace = async |size| {
+            let put = stage.client(WRITER).put_if(KEY, size, Condition::Is(first.id)).await;
+            put.expect("the key has the first value")
+        };
+        replace(300).await;
+        stage.let_reports_pass().await;
+        let later = stage.snapshot(A);
+        earlier.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+        accept(&stage).await?;
+        stage.raise_the_floor().await?;
+
+        // The hand-over has found the first value, and has yet to take its turn.
+        let before = trace::counted("lost-disk-redundant");
+        let unsent = stage.hold(D, [A, B, C], "Lock");
+        stage.add_machine(1);
+        stage.bring_back(D, later);
+        stage.until_caught(&unsent, 1).await?;
+        let value = replace(400).await;
+        drop(unsent);
+        until("it is handed over", || trace::counted("lost-disk-redundant") > before).await?;
+        expect_for_good(&stage, Some(value)).await
+    });
+}
+
+/// A disk that only takes writes does not raise its stamp.
+#[test]
+fn a_later_snapshot_is_not_taken_for_the_one_that_came_in_time() {
+    holds(async |stage| {
+        stage.client(WRITER).put("another", 100).await.expect("all is well");
+        stage.until_whole().await?;
+        stage.let_reports_pass().await;
+        let earlier = stage.snapshot(A);
+        let (value, later) = lose_a_value(&stage).await?;
+        plug_in(&stage, earlier).await?;
+        accept(&stage).await?;
+        stage.raise_the_floor().await?;
+        let before = trace::counted("lost-disk-redundant");
+        stage.bring_back(D, later);
+        until("it is handed over", || trace::counted("lost-disk-redundant") > before).await?;
+        expect_dispute(&stage, value).await
+    });
+}
+
 #[test]
 fn a_backup_that_came_in_time_disputes_nothing_if_it_is_left_in_its_node() {
     holds_in_production(async |stage| {

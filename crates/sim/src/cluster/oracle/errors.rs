@@ -157,7 +157,7 @@ fn is_doubted_for_a_floor(world: &World, partition: PartitionId) -> bool {
 
 /// Whether a member has `key` as disputed, and that write really lay below a floor before a rebuild.
 /// It must not be the last that was acknowledged, unless that floor rose in another history.
-/// Or else an operator may have given it up.
+/// Or else an operator may have given it up, and it hides no value that was acknowledged since.
 pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     let map = world.map();
     let version = |disk| Some(world.drive(disk).contents().autopsy().stat(key)?.version);
@@ -178,11 +178,19 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     let excuse = if live.is_some() { Excuse::DisputedAcrossHistories } else { Excuse::Disputed };
     let excuse = match world.registry.revisions().iter().any(is_cause) {
         true => Some(excuse),
-        false => {
-            may_have_been_given_up(world, key, disputed).then_some(Excuse::DisputedAfterAcceptance)
-        }
+        false => (may_have_been_given_up(world, key, disputed)
+            && acknowledged.is_none_or(|it| may_be_gone(world, key, it.version)))
+        .then_some(Excuse::DisputedAfterAcceptance),
     };
     excuse.map(Excuse::invoke).is_some()
+}
+
+/// Whether the acknowledged `version` is a delete, or may have been deleted or given up.
+fn may_be_gone(world: &World, key: &Key, version: Version) -> bool {
+    let deletes_it = |it: Stat| it.object.is_none() && it.version >= Version { born: 0, ..version };
+    // A conditional write has the epoch of what it replaced.
+    may_have_been_given_up(world, key, Version { epoch: version.born_in(), ..version })
+        || Copies::of(world, key).entries(executor::now()).any(deletes_it)
 }
 
 /// Whether `version` is from before a doubt of its partition that an operator has accepted, and a floor
