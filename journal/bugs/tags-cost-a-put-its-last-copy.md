@@ -24,3 +24,5 @@ If it is the new *metadata* that is lost in every copy, the tags are lost, and r
 
 **Limits.** Two writes of one key with *different* bytes of the same MD5 and size, dated in the same millisecond, can be taken for one another if an earlier release wrote them,
 if a wrong clock and a busy key have pushed their date to its limit, or if both are plain puts and one is then written again above a failed write. That takes a collision made on purpose, and the loss of a block in every copy of the later write.
+
+**Attacked** on real processes, with 296 keys in random chains of writes, rot and real MD5 collisions: no wrong bytes. By reading, `is_heir` is not transitive: a put that is written again above a failed write and then retagged is not mended from the original put.

@@ -19,11 +19,11 @@ use tokio::sync::SemaphorePermit;
 
 use super::quorum_read::Goal;
 use crate::key::{self, Kind};
-use crate::message::{EntryFor, Op, Refusal, Reply, Room};
+use crate::message::{EntryFor, Op, Refusal, Reply, Room, Source};
 use crate::policy::Cost;
 use crate::retry::Verdict;
 use crate::route::{Route, Seat};
-use crate::{Coordinator, Error};
+use crate::{Coordinator, Error, ObjectInfo};
 
 /// Deletes come by the thousand, and all that are under way count on the same free room. So a
 /// coordinator has only so much under way: some 900 tombstones of short keys, or 100 of the longest.
@@ -54,15 +54,27 @@ impl Coordinator {
         self.poll_members(key, Op::Room { size_bytes, replaces }, false).await
     }
 
-    /// The same for a claim that links so many bytes. Nothing is streamed, so this alone finds out in
-    /// time that a long one does not fit on members that are far from full.
-    pub(super) async fn require_room_to_link(
+    /// The body of a claim that links the bytes of `object`, if there is room to put those again: a
+    /// member that misses it must copy them. For a long one, even members far from full are asked.
+    ///
+    /// A claim that most members refused would hold that room on the other until a sweep. So only
+    /// one may refuse it: one that is nearly full while the others are not. And none may refuse a
+    /// long one, which takes far less room to link than to copy later.
+    pub(super) async fn link_if_room(
         self: &Arc<Self>,
         key: &Key,
-        size_bytes: u64,
-    ) -> Result<(), Error> {
+        object: &ObjectInfo,
+        metadata_bytes: usize,
+    ) -> Result<Source, Error> {
+        let size_bytes = object.size_bytes + metadata_bytes as u64;
         let is_long = size_bytes > self.node.config.window_bytes;
-        self.poll_members(key, Op::Room { size_bytes, replaces: None }, is_long).await
+        self.poll_members(key, Op::Room { size_bytes, replaces: None }, is_long).await?;
+        let (route, linked) = (self.node.route(key), Box::new((key.clone(), object.version)));
+        let disks = route.iter().flat_map(|it| members(it).map(|seat| it.disks[seat].disk));
+        Ok(match Vec::from_iter(disks.filter(|&it| self.node.health.is_nearly_full(it)))[..] {
+            [disk] if !is_long => Source::SharedIfRoom(linked, disk),
+            _ => Source::Shared(linked),
+        })
     }
 
     /// Fails if `key` has no object to replace, and there is no room for one more entry.

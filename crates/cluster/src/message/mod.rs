@@ -64,7 +64,7 @@ impl Call {
             op,
             Op::Commit {
                 content: Content::Object {
-                    body: Source::Parts(..) | Source::Shared(..) | Source::Retagged(..),
+                    body: Source::Parts(..) | Source::Shared(..) | Source::SharedIfRoom(..),
                     ..
                 },
                 ..
@@ -228,9 +228,8 @@ pub(crate) enum Source {
     Nothing,
     /// It had this many bytes, and no disk has them all. Only for a hand-over.
     Lost(u64),
-    /// Like `Shared`, of an object of this many bytes that is given other tags. It needs room as a
-    /// put of the object would: a member that misses it must copy all of it.
-    Retagged(Box<(Key, Version)>, u64),
+    /// Like `Shared`, but this one disk refuses it if the metadata would use its headroom.
+    SharedIfRoom(Box<(Key, Version)>, DiskId),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

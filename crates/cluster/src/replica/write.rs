@@ -152,10 +152,12 @@ impl Handler<'_> {
             Source::Shared(other) => {
                 Box::pin(self.link(header, vec![*other], Handle::link_when_full)).await
             }
-            Source::Retagged(object, body_bytes) => {
-                self.require_room_to_replace(&key, body_bytes + metadata_bytes).await?;
+            Source::SharedIfRoom(other, disk) => {
+                if disk == self.replica.disk {
+                    self.require_room_to_replace(&key, metadata_bytes).await?;
+                }
                 self.replica.make_room(metadata_bytes);
-                Box::pin(self.link(header, vec![*object], Handle::link)).await
+                Box::pin(self.link(header, vec![*other], Handle::link_when_full)).await
             }
             Source::Nothing => {
                 Box::pin(self.link(header, Vec::new(), Handle::link_when_full)).await
