@@ -9,11 +9,14 @@ that it lacked, so none got its vote back: 38 of 40 gets and deletes gave 503. N
 
 **Fix.** Where a member is nearly full, the coordinator asks for room for these too, and [they stop short of what rounds may use](../../docs/replication.md#full-disks). A delete goes on as soon as one member
 says that it has the object. Members still take every tombstone that they are sent, since one that has missed an object cannot tell it from an absent key. So that the answers are not out of date,
-a coordinator has no more than 512 KiB of tombstones under way. A member also checks its room for a put or a new upload that has neither body nor metadata.
+a coordinator has no more than 512 KiB of tombstones under way for each 512 MiB of a disk. A member also checks its room for a put or a new upload that has neither body nor metadata.
 
 To answer such a delete with 204 and write nothing would be wrong: a put that failed earlier could turn up afterwards.
 
 **Test.** `deletes_of_absent_keys_leave_…` in `crates/sim/tests/cluster/full_disks.rs`, and `crates/cluster/src/tests/full_disks.rs`.
 
 **Cost.** On full disks, deletes that free less than they take get 507 sooner, or 503 while a nearly full member is away. From 96% on, each delete takes one more call to each member, of a kind that earlier builds cannot read.
-A node works on about 900 deletes at once, or 100 with the longest keys. Others wait, and get 503 if that takes too long.
+A node works on about 900 deletes at once for each 512 MiB of a disk, or 100 with the longest keys. Others wait, and get 503 if that takes too long.
+
+**Attacked.** The first case passes, and on full disks every plain delete of an object went on with a node paused or killed. Conditional deletes of tiny objects then get 503, as do repeated deletes.
+The limit was at first the same for all disks: with two of six nodes dead, batches that were stuck made deletes of healthy keys take 5 s or fail. Test: `on_large_disks_deletes_that_are_stuck_keep_no_other_waiting`.

@@ -28,17 +28,30 @@ use crate::{Coordinator, Error};
 /// Deletes come by the thousand, and all that are under way count on the same free room. So a
 /// coordinator has only so much under way: some 900 tombstones of short keys, or 100 of the longest.
 pub(super) const TOMBSTONE_BYTES_AT_ONCE: usize = 512 << 10;
+/// That much is allowed for each so many bytes of a disk, as its headroom grows with it. Once the
+/// limit is reached, deletes that are stuck on one partition keep all others waiting.
+const CAPACITY_PER_ALLOWANCE_BYTES: u64 = 512 << 20;
 
 impl Coordinator {
     /// To be held from before a delete of `key` asks for room until it has been written.
     pub(super) async fn turn_to_delete(&self, key: &Key) -> Result<SemaphorePermit<'_>, Error> {
-        let bytes = entry_bytes(key) as u32;
+        let allowances = (self.least_capacity_bytes(key) / CAPACITY_PER_ALLOWANCE_BYTES).max(1);
+        let bytes = entry_bytes(key).div_ceil(allowances) as u32;
         if let Ok(turn) = self.tombstone_bytes.try_acquire_many(bytes) {
             return Ok(turn);
         }
         let turn = self.tombstone_bytes.acquire_many(bytes);
         let turn = self.node.env.runtime.within(self.node.config.quorum_timeout, turn).await;
         turn.and_then(Result::ok).ok_or(Error::Overloaded)
+    }
+
+    /// That of the smallest member of `key`.
+    fn least_capacity_bytes(&self, key: &Key) -> u64 {
+        let map = self.node.peek_map();
+        let Some(route) = Route::of(&map, key) else { return 0 };
+        let capacities =
+            route.seats().map(|seat| map.seated(route.disks[seat].disk).capacity_bytes);
+        capacities.min().unwrap_or(0)
     }
 
     /// Fails if a put to `key` should be refused for lack of room.

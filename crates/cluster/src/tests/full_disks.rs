@@ -179,3 +179,15 @@ async fn a_crowd_of_deletes_does_not_all_count_on_the_same_room() {
     let asked = stage.calls("Room").await.len() / MEMBERS.len();
     assert!((100..500).contains(&asked), "{asked} have asked");
 }
+
+#[tokio::test(start_paused = true)]
+async fn on_large_disks_deletes_that_are_stuck_keep_no_other_waiting() {
+    let stage = Stage::with_nominal_capacity(1 << 40).await;
+    stage.obstruct(&MEMBERS.map(|node| (node, "Commit", Fate::Ignored)));
+    let names = Vec::from_iter((0..1000).map(long_name));
+    let stuck = join_all(names.iter().map(|name| stage.client.delete(&stage.bucket, name)));
+    let mut stuck = std::pin::pin!(stuck);
+    tokio::time::timeout(Duration::from_millis(100), &mut stuck).await.unwrap_err();
+    stage.obstruct(&[]);
+    stage.client.delete(&stage.bucket, "other").await.unwrap();
+}

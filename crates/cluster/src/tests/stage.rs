@@ -67,9 +67,19 @@ impl Stage {
         Self::with_disks(&[128, 128, 32].map(Geometry::tiny), vec![[1, 2, 3]], config).await
     }
 
+    /// The map takes each of its three disks to be so large.
+    pub async fn with_nominal_capacity(capacity_bytes: u64) -> Self {
+        let map = first_map(3, vec![[1, 2, 3]], capacity_bytes);
+        Self::with_map(&[Geometry::tiny(128); 3], map, Self::config()).await
+    }
+
     async fn with_disks(geometries: &[Geometry], seats: Vec<[u32; 3]>, config: Config) -> Self {
+        let map = first_map(geometries.len() as u32, seats, geometries[0].disk_bytes);
+        Self::with_map(geometries, map, config).await
+    }
+
+    async fn with_map(geometries: &[Geometry], map: Map, config: Config) -> Self {
         let (world, disk_count) = (World::new(), geometries.len() as u32);
-        let map = first_map(disk_count, seats, geometries[0].disk_bytes);
         let position = Position::founding(1, map.epoch());
         let snapshot = Snapshot { position, map: map.encode() };
         world.registry.lock().found(None, snapshot.clone()).unwrap();
