@@ -12,3 +12,5 @@ Its bucket had been closed for a removal that failed, so it reopened the bucket.
 **Test.** `a_call_that_is_not_polled_does_not_keep_the_map_from_being_saved`, in `crates/cluster/src/tests/buckets.rs`. Dropping the calls has no test of its own; that change alone cured the seed.
 
 **Cost.** One task for each request that has to wait for a save.
+
+**Attacked.** No other lock was found held, but [a place in the disk's queue was](paused-puts-stall-a-disk.md).

@@ -69,11 +69,15 @@ impl Calls {
         Self { node: node.clone(), route, flights: SmallVec::new(), timer: None }
     }
 
-    /// The call leaves at the next poll.
+    /// The call leaves by the next poll.
     pub fn send(&mut self, seat: Seat, purpose: Purpose, op: Op) {
         let sent = self.node.now();
         let due = purpose.cost().map(|cost| sent + self.hedge_delay(seat, cost, sent));
-        let answer = MaybeDone::Future(self.node.ask(&self.route, seat, op));
+        let answer = MaybeDone::Future(match purpose {
+            // A put does not poll its calls while it waits for its client.
+            Purpose::Append => self.node.ask_ahead(&self.route, seat, op),
+            _ => self.node.ask(&self.route, seat, op),
+        });
         self.flights.push(Flight { seat, purpose, answer, sent, due });
     }
 

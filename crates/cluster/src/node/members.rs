@@ -25,6 +25,29 @@ impl Node {
         self.call(route.disks[seat].node, Request::Replica(route.target(seat), op))
     }
 
+    /// The same for a caller that may not poll the answer for long. A call to this node's own disk
+    /// would stand still meanwhile, with its place in the disk's queue, so it gets a task of its own.
+    pub(crate) fn ask_ahead(
+        self: &Arc<Self>,
+        route: &Route,
+        seat: Seat,
+        op: Op,
+    ) -> BoxFuture<'static, Response> {
+        let call = self.ask(route, seat, op);
+        if route.disks[seat].node != self.id {
+            return call;
+        }
+        let (mut tell, answer) = oneshot::channel();
+        self.spawn(async move {
+            let response = match select(pin!(tell.closed()), call).await {
+                Either::Left(_) => return,
+                Either::Right((response, _)) => response,
+            };
+            tell.send(response).ok();
+        });
+        Box::pin(async { answer.await.unwrap_or(Err(Refusal::Unreachable)) })
+    }
+
     /// Calls one member, and gives up after the usual time.
     pub(crate) async fn ask_once(
         self: &Arc<Self>,

@@ -223,6 +223,23 @@ async fn a_slow_client_gets_no_lead() {
     assert_eq!(stage.client.node.lead.used(), 0);
 }
 
+/// Or the disk would seem to have stalled, and refuse everybody.
+#[tokio::test(start_paused = true)]
+async fn a_client_that_pauses_leaves_nothing_in_the_queue_of_its_nodes_own_disk() {
+    let stage = Stage::new().await;
+    let own_disk = stage.servers[0].replica(DiskId(1)).unwrap();
+    stage.slow_disk(1, Duration::from_secs(1));
+    let _cramping = stage.cramp(1);
+    let mut put = stage.nodes[0].put(&stage.bucket, "k", 40 * WINDOW as u64);
+    while own_disk.queue.waiting_bytes() == 0 {
+        put.write(body(1, WINDOW)).await.unwrap();
+        sleep(HOP).await;
+    }
+    stage.slow_disk(1, HOP);
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(own_disk.queue.waiting_bytes(), 0);
+}
+
 /// How far a long put gets before it fails.
 async fn windows_taken(stage: &Stage) -> u64 {
     let mut put = stage.client.put(&stage.bucket, "k", 40 * WINDOW as u64);
