@@ -180,6 +180,18 @@ async fn a_crowd_of_deletes_does_not_all_count_on_the_same_room() {
     assert!((100..500).contains(&asked), "{asked} have asked");
 }
 
+#[tokio::test(start_paused = true)]
+async fn on_large_disks_deletes_that_are_stuck_keep_no_other_waiting() {
+    let stage = Stage::with_nominal_capacity(1 << 40).await;
+    stage.obstruct(&MEMBERS.map(|node| (node, "Commit", Fate::Ignored)));
+    let names = Vec::from_iter((0..1000).map(long_name));
+    let stuck = join_all(names.iter().map(|name| stage.client.delete(&stage.bucket, name)));
+    let mut stuck = std::pin::pin!(stuck);
+    tokio::time::timeout(Duration::from_millis(100), &mut stuck).await.unwrap_err();
+    stage.obstruct(&[]);
+    stage.client.delete(&stage.bucket, "other").await.unwrap();
+}
+
 /// Only an answer can tell the coordinator that they have room again.
 #[tokio::test(start_paused = true)]
 async fn members_that_were_full_and_are_slow_to_answer_do_not_refuse_deletes_for_ever() {
