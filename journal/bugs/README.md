@@ -110,6 +110,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 |---|---|
 | [Clients that pause in mid-put make a healthy disk refuse everybody](paused-puts-stall-a-disk.md) | fixed |
 | [A write that waits for its bucket to reopen stops its node from saving the map, for ever](a-waiting-write-holds-the-archive.md) | fixed |
+| [`accept-survivors` is refused for as long as `replace` keeps being tried on a damaged disk](a-damaged-disk-is-examined-twice.md) | fixed |
 | [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |
@@ -148,7 +149,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`accept-survivors` says that it has accepted, and the partition is in doubt again at once](an-acceptance-is-undone-by-a-round.md) | fixed |
 | [A node freezes while nobody reads its log](blocked-log.md) | fixed |
 | [Conditional writes of two unrelated keys make each other fail](conditional-writes-of-two-keys-collide.md) | fixed |
-| [Deletes of absent keys use up the headroom, and after a power cut keys can be neither read nor deleted](deletes-of-absent-keys-fill-the-headroom.md) | fixed |
+| [Deletes of absent keys use up the headroom, and after a power cut keys can be neither read nor deleted](deletes-of-absent-keys-fill-the-headroom.md) | **partly fixed** |
 | [The embedded registry stops for good after its disk was full](embedded-registry-stops.md) | fixed |
 | [With etcd over its quota `status` says "whole", and healthy disks are given up afterwards](etcd-over-its-quota.md) | fixed |
 | [Once every node has a new address, no command works](every-node-at-a-new-address.md) | fixed |

@@ -1,6 +1,6 @@
 # Deletes of absent keys use up the headroom, and after a power cut keys can be neither read nor deleted
 
-Kind: hang or crash. Status: fixed. Found by: the independent check of the promises.
+Kind: hang or crash. Status: partly fixed. Found by: the independent check of the promises.
 
 **How it showed.** Three disks were filled until puts got 507. Clients deleted keys that did not exist until those got 507 too, and all nodes were killed. No disk had room to copy the tombstones
 that it lacked, so none got its vote back: 38 of 40 gets and deletes gave 503. No seal could drop the tombstones, as that needs a round.
@@ -20,3 +20,15 @@ A node works on about 900 deletes at once for each 512 MiB of a disk, or 100 wit
 
 **Attacked.** The first case passes, and on full disks every plain delete of an object went on with a node paused or killed. Conditional deletes of tiny objects then get 503, as do repeated deletes.
 The limit was at first the same for all disks: with two of six nodes dead, batches that were stuck made deletes of healthy keys take 5 s or fail. Test: `on_large_disks_deletes_that_are_stuck_keep_no_other_waiting`.
+
+The simulator found two more. A member that was once nearly full, and always answered late, counted as full for ever, so no upload could be aborted (`cluster` seeds 242929619780917 and 242929619787960).
+A late answer is now heeded: `members_that_were_full_and_are_slow_to_answer_do_not_refuse_deletes_for_ever`. And one full disk could refuse a delete for all three, which `no_request_through_the_other_nodes_fails_or_takes_a_second` caught.
+
+## What is left
+
+A disk whose peers have ample room still takes every tombstone, and may then be [too full to catch up](too-full-to-catch-up.md): `known_issue_deletes_of_absent_keys_use_up_the_headroom_of_one_full_disk`. Two cures failed.
+
+- The full disk vetoes the delete. One faulty node then fails requests.
+- It refuses a tombstone for a key that it lacks, and is left behind. But it may be needed for a quorum to delete an object that it has missed (`a_disk_with_no_room_at_all_takes_every_delete_that_frees_some`).
+
+What is left to try is for the commit to say whether any member has the object.

@@ -158,9 +158,6 @@ impl Coordinator {
         if is_enough(&answers) {
             return Ok(());
         }
-        if answers.contains(&Ok(Room::Exhausted)) {
-            return Err(Error::Full);
-        }
         let mut verdict = Verdict::default();
         answers.into_iter().filter_map(Result::err).for_each(|refusal| verdict.note(refusal));
         Err(verdict.refusal().into())
@@ -194,8 +191,7 @@ impl Coordinator {
         match answer {
             Some(Ok(Reply::Room(Room::Needless))) => Ok(Room::Needless),
             Some(Ok(Reply::Room(room))) => {
-                let is_nearly_full = matches!(room, Room::NearlyFull | Room::Exhausted);
-                self.node.health.set_nearly_full(disk, is_nearly_full);
+                self.node.health.set_nearly_full(disk, room == Room::NearlyFull);
                 Ok(room)
             }
             Some(Err(refusal @ (Refusal::Full | Refusal::TooLarge))) => Err(refusal),
@@ -214,5 +210,5 @@ fn members(route: &Route) -> impl Iterator<Item = Seat> {
 fn is_enough(answers: &[Result<Room, Refusal>]) -> bool {
     let ample = answers.iter().filter(|&&room| room == Ok(Room::Ample)).count();
     let fits = answers.iter().all(Result::is_ok) || ample > REPLICAS / 2;
-    answers.contains(&Ok(Room::Needless)) || (fits && !answers.contains(&Ok(Room::Exhausted)))
+    answers.contains(&Ok(Room::Needless)) || fits
 }

@@ -609,8 +609,6 @@ pub(crate) enum Room {
     NearlyFull,
     /// An entry needs none, as it replaces an object.
     Needless,
-    /// So little that an entry must not be added, however much the other members have.
-    Exhausted,
 }
 
 /// Why a client adds an entry, which decides how much of the headroom it may use.

@@ -104,7 +104,6 @@ impl Handler<'_> {
         }
         match held {
             Some(held) if held.object.is_some() => Ok(Reply::Room(Room::Needless)),
-            None if has_used(6) => Ok(Reply::Room(Room::Exhausted)),
             None if has_used(allowed_eighths) => Err(Refusal::Full),
             _ => Ok(Reply::Room(self.room())),
         }
