@@ -72,6 +72,8 @@ One promise holds again: damage no longer passes for an older value, as [erased 
 
 Conditions on reads were broken already, and are in one more way: a download that is resumed with a date in `If-Range` can mix two objects that were put in one second.
 
+Each of these cases has since been [fixed](bugs/README.md), and played again on real processes. What remains of them is among the known issues. The verdicts have not been given anew.
+
 ### At b1e29d6
 
 The tables below rest on the runs from 4c8f372 to b1e29d6, and on the known issues at c3de009, which has the code of b1e29d6. The linked entries say what has been fixed since. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
