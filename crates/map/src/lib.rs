@@ -19,6 +19,7 @@ mod disk;
 mod disk_table;
 mod forgotten_floors;
 mod format_7;
+mod given_up;
 mod history;
 mod ids;
 mod leaps;

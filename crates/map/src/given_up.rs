@@ -1,0 +1,47 @@
+//! Which writes may have been given up, by the map's [record of acceptances](crate::acceptances).
+
+use std::ops::Range;
+
+use crate::acceptances::{Acceptance, ImageId};
+use crate::{Disk, DiskId, Epoch, Map, PartitionId};
+
+impl Map {
+    /// Whether any partition is in doubt, or has had its survivors accepted.
+    pub fn has_had_doubts(&self) -> bool {
+        !self.doubted.is_empty() || !self.acceptances.last.is_empty()
+    }
+
+    /// When the writes were born that may have been given up in partition `id` without a look at
+    /// `image`, which has `seen` no later map.
+    pub fn given_up_without_image(
+        &self,
+        id: PartitionId,
+        image: ImageId,
+        seen: Epoch,
+    ) -> Option<Range<Epoch>> {
+        let Acceptance { at, births, .. } = self.acceptances.last.get(&id)?;
+        let handed_over = self.acceptances.handed_over.get(&image).copied();
+        (seen < *at && handed_over < Some(births.end)).then(|| births.clone())
+    }
+
+    /// The same for a disk that serves, and has left the partition.
+    pub fn given_up_without_disk(&self, id: PartitionId, disk: DiskId) -> Option<Range<Epoch>> {
+        let Acceptance { births, absent, .. } = self.acceptances.last.get(&id)?;
+        absent.contains(&disk).then(|| births.clone())
+    }
+
+    /// Whether a write of partition `id` from that epoch is older than a doubt that has been accepted.
+    pub fn precedes_accepted_doubt(&self, id: PartitionId, epoch: Epoch) -> bool {
+        self.acceptances.last.get(&id).is_some_and(|it| epoch < it.births.end)
+    }
+
+    pub(crate) fn note_acceptance(&mut self, id: PartitionId, doubt: Epoch) {
+        let floor = self.placed(id).floor;
+        let since = self.acceptances.last.get(&id).map_or(floor, |it| it.births.start.min(floor));
+        let is_absent =
+            |it: &&Disk| it.leftover.contains(id) && !it.partitions.contains(id) && !it.is_lost();
+        let absent = self.disks().filter(is_absent).map(|it| it.id).collect();
+        let acceptance = Acceptance { at: self.epoch, births: since..doubt, absent };
+        self.acceptances.last.insert(id, acceptance);
+    }
+}
