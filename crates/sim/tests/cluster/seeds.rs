@@ -161,6 +161,14 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
+/// A change to the code may give this seed another run. It must then become a scene.
+#[test]
+#[should_panic(expected = "is lost (it came back blank); 2 partitions are to be rebuilt")]
+fn known_issue_a_rebuild_waits_in_silence_if_the_only_disks_that_could_take_it_are_draining() {
+    let replay = |_: Run| simulate(Run::quiet(118358124827793));
+    Campaign::new(0, 1).run(replay).expect_no_violation();
+}
+
 #[test]
 fn one_seed_gives_one_trace_whatever_ran_before_it() {
     const SEEDS: u64 = 40;
