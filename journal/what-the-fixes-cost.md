@@ -16,3 +16,14 @@ The machine was also slower than that of the README's figures, so the two cannot
 
 These workloads change no tags and make no conditional writes. Those, and each part of an upload, now take more round trips, which were counted and not timed. Each bug's file says what its fix cost.
 The largest cost is not in speed: after a power cut that [takes the registry too](bugs/a-restored-registry-is-believed.md), nothing is served until every node is back or an operator acts.
+
+## Again, at 88f7cec
+
+The same command, three runs each, taking turns with 13e223f. In operations a second:
+
+| | 13e223f | 88f7cec |
+|---|--:|--:|
+| `thumbnails` | 39,301 (33,787 to 41,298) | 36,640 (32,782 to 40,368) |
+| `archive` | 8,673 (7,708 to 8,716) | 9,252 (8,787 to 10,003) |
+
+The ranges are wide, but the new build was slower on `thumbnails` in every pair, by 2 to 7%. In two runs its slowest large put took 1.6 and 2.0 s, against 0.3 s; that was not looked into.

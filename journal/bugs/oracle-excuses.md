@@ -95,6 +95,10 @@ The put then spread from the successor and was read, as a failed put may be. The
 
 If a write has been on no two members at once, only requests that began before the erasure now count. `a_failed_put_that_was_passed_over_and_dropped_may_yet_spread_from_a_new_member` fails under the old rule.
 
+## A false report that is not mended
+
+`cluster` seed 118358124911736, at 88f7cec. An old image was put under a running store, which in the end wrote over it. For a moment in between the drive did not open, so `was_slipped_under_the_node` missed that a fault had brought the entry. It has no test yet.
+
 ## A false report: a wrecked drive that rotted again
 
 `cluster` seed 254397402932912. After a rebuild of the registry, disk 6 dropped its copy of an upload's record at 21.69 s, once both members, disks 1 and 4, had verified theirs.

@@ -214,18 +214,28 @@ impl<'a> Planner<'a> {
                 continue;
             }
             let from = self.layout.fleet.index(disk.id);
-            let relief =
-                disk.behind.iter().filter(|id| !self.obstacles.tried.contains(id)).find_map(|id| {
-                    let able = |to| self.can_start(id, from, to, Reason::Full);
-                    Some((
-                        id,
-                        self.choose(beside(self.layout.row(id), from), Reason::Full, able).ok()?,
-                    ))
-                });
+            let relief = disk
+                .behind
+                .iter()
+                .filter(|id| !self.obstacles.tried.contains(id))
+                .find_map(|id| Some((id, self.emptiest_successor(id, from)?)));
             if let Some((id, to)) = relief {
                 self.hand_over(id, from, to, Reason::Full);
             }
         }
+    }
+
+    /// The partition may be far larger than the estimate, so it goes where there really is most room.
+    fn emptiest_successor(&self, id: PartitionId, from: DiskIndex) -> Option<DiskIndex> {
+        let fills = &self.obstacles.fill_percent;
+        let fill = |disk: DiskIndex| fills.get(&self.layout.fleet.disks[disk].id).copied();
+        let levels = BTreeSet::from_iter(fills.values().copied().chain([u64::MAX]));
+        levels.into_iter().find_map(|level| {
+            let able = |to| {
+                fill(to).unwrap_or(u64::MAX) <= level && self.can_start(id, from, to, Reason::Full)
+            };
+            self.choose(beside(self.layout.row(id), from), Reason::Full, able).ok()
+        })
     }
 
     /// The member that most needs to leave a partition, and why.
