@@ -72,7 +72,7 @@ One promise holds again: damage no longer passes for an older value, as [erased 
 
 Conditions on reads were broken already, and are in one more way: a download that is resumed with a date in `If-Range` can mix two objects that were put in one second.
 
-Each of these cases has since been [fixed](bugs/README.md), and played again on real processes. What remains of them is among the known issues. The verdicts have not been given anew.
+Each of these cases has since been [fixed](bugs/README.md), and played again on real processes. What remains of them is among the known issues. On 64def3a, a history check (seed 826241: 892 faults, 2.6 million requests) found nothing, and of the 80 cases only the three known issues failed; `secrets` and `crash-in-flight` could be staged only in mended copies, which pass. The verdicts have not been given anew.
 
 ### At b1e29d6
 

@@ -14,3 +14,8 @@ says why, and after `cluster.rebuild_after` its partitions are rebuilt elsewhere
 
 **Cost.** Two `stat` calls for each disk every 4 s. A drive whose path changes under a running node counts as silent. Until its seats have moved, such a disk still takes writes, which are then
 as safe as with a disk that is destroyed just after them.
+
+## Two at once
+
+Found by a tester who attacked the fix, and not mended. With the files of two disks deleted, both still serve but are given up, and no move starts while another member is gone (`can_start`).
+The partitions that they share stay where they are, though `status` says to wait. `declare-lost` ends that, and must be given while their nodes still run. It has no test yet.

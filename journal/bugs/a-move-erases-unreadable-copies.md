@@ -30,3 +30,5 @@ which demand that such a hand-over ends. And `declare-lost` would no longer end 
 
 **The copy also goes if the partition gives errors until the disk has handed over**: after `rebuild-registry`, in a doubt, or when members that have lost writes wait for former ones.
 At first it stayed then too, and a random run never came out of its rebuild. To keep it, the map would have to tell a disk that has handed over from one that has forgotten. This has no test yet.
+
+**Attacked.** The fix held through a power cut, kills, a wiped member and rising floors. But the disk sends what it can read again in each pass, without end: one object of 60 MiB kept 200 MiB/s flowing, against 60 before.
