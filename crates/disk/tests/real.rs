@@ -144,6 +144,25 @@ fn with_failing<const N: usize>(calls: [(i64, Vec<SeccompRule>); N], work: impl 
     });
 }
 
+#[test]
+fn a_file_has_not_left_its_path_just_because_that_cannot_be_looked_at() {
+    let Scratch { path, disk, _folder } = Scratch::new(&PLAIN);
+    let path_is_given =
+        SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::AT_FDCWD as u32 as u64);
+    let rule = SeccompRule::new(vec![path_is_given.unwrap()]).unwrap();
+    let expect_when_blind = |is_in_place| {
+        let calls = [libc::SYS_statx, libc::SYS_newfstatat].map(|it| (it, vec![rule.clone()]));
+        with_failing(calls, || {
+            assert!(path.metadata().is_err());
+            assert_eq!(disk.is_in_place(), is_in_place);
+        });
+    };
+    expect_when_blind(true);
+    std::fs::remove_file(&path).unwrap();
+    expect_when_blind(false);
+    assert!(!disk.is_in_place());
+}
+
 /// Runs `work` as if no file system had direct I/O.
 fn with_buffered_io(work: impl FnOnce() + Send) {
     let sets_flags =

@@ -294,7 +294,7 @@ async fn until_a_has_done_what_it_can(stage: &Stage) -> Played {
     until("A has tried", || waits() || stage.disk(A).leftover.is_empty()).await
 }
 
-async fn until_it_is_mended(stage: &Stage) -> Played {
+pub async fn until_it_is_mended(stage: &Stage) -> Played {
     until_nothing(async || {
         let found = stage.client(READER).get(KEY).await.map(|it| it.map(|it| it.size_bytes));
         (found != Ok(Some(1000))).then(|| format!("a get gives {found:?}"))
@@ -513,7 +513,7 @@ fn a_damaged_copy_goes_once_two_members_have_its_pieces_whichever_is_full() {
 }
 
 /// Rots two bytes. The one at `passing` can be read again once the function that this gives is called.
-async fn rot_for_a_while(
+pub async fn rot_for_a_while(
     stage: &Stage,
     node: NodeId,
     passing: usize,
@@ -533,7 +533,7 @@ async fn rot_for_a_while(
     }
 }
 
-/// No disk has the second block when A hands over. Then C can read it again.
+/// No disk has the second block when A hands over. Then A is destroyed, and C can read it again.
 #[test]
 fn a_member_whose_fault_passes_is_mended_by_what_a_disk_has_left_with_it() {
     holds_uncached(async |stage| {
@@ -542,7 +542,8 @@ fn a_member_whose_fault_passes_is_mended_by_what_a_disk_has_left_with_it() {
         rot_bytes(&stage, &[B, D], &[100, 900]).await;
         let pass = rot_for_a_while(&stage, C, 900, 100).await;
         drop(away);
-        until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
+        until("A has handed over", || trace::counted("unreadable-copy-kept") > 0).await?;
+        stage.wipe(A);
         pass();
         until_it_is_mended(&stage).await
     });
@@ -727,7 +728,7 @@ fn a_full_member_keeps_its_blocks_and_copies_the_loss_of_the_same_write_once_it_
 
 /// No copy of [`KEY`] can be read while the first `count` members are drained. Gives what ends the
 /// fault of each.
-async fn drain_while_unreadable(
+pub async fn drain_while_unreadable(
     stage: &Stage,
     count: usize,
 ) -> Result<Vec<impl FnOnce() + use<>>, Violation> {
@@ -792,31 +793,4 @@ fn a_disk_that_keeps_an_unreadable_copy_forgets_the_rest_and_says_what_ends_the_
             until("A is free", || stage.map().disk(disk).is_none_or(is_free)).await
         });
     }
-}
-
-/// The members' own copies have rotted for good, each where the fault of A lies.
-#[test]
-#[should_panic(expected = "all say: stuck since N.Ns: a get gives Err(Damaged)")]
-fn known_issue_an_unreadable_copy_is_erased_if_three_members_have_damaged_ones() {
-    holds_uncached(async |stage| {
-        let away = leave_with_a_put(&stage, 1000).await?;
-        rot_byte(&stage, &[B, C, D], 100).await;
-        let pass = rot_for_a_while(&stage, A, 100, 100).await;
-        drop(away);
-        sleep(ms(10_000)).await;
-        pass();
-        until_it_is_mended(&stage).await
-    });
-}
-
-#[test]
-#[should_panic(expected = "all say: stuck since N.Ns: a get gives Err(Damaged)")]
-fn known_issue_an_unreadable_copy_is_erased_with_a_disk_that_is_lost() {
-    holds_uncached(async |stage| {
-        let pass = drain_while_unreadable(&stage, 1).await?.remove(0);
-        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
-        sleep(ms(10_000)).await;
-        pass();
-        until_it_is_mended(&stage).await
-    });
 }

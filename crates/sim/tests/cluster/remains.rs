@@ -13,7 +13,7 @@ use crate::regressions::rot_at;
 use crate::stage::*;
 
 /// Wipes the disks of `nodes`, and waits until that is on record.
-async fn lose<const N: usize>(stage: &Stage, nodes: [NodeId; N]) -> Played {
+pub async fn lose<const N: usize>(stage: &Stage, nodes: [NodeId; N]) -> Played {
     let disks = nodes.map(|node| stage.disk(node).id);
     nodes.into_iter().for_each(|node| stage.wipe(node));
     let is_lost = |disk| stage.map().disk(disk).is_none_or(|it| it.is_lost());
@@ -171,6 +171,33 @@ fn a_lost_disk_hands_over_the_keys_that_come_after_a_rotten_leaf() {
         stage.machine(A).start();
         stage.add_newcomer().await?;
         expect_to_be_left(&stage, value).await
+    });
+}
+
+/// A reads its dates of deleted objects at the first delete after it has started.
+#[test]
+fn a_disk_that_has_lost_a_leaf_with_dates_of_deleted_objects_is_replaced() {
+    let with_small_leaves = |layout: &mut Layout| {
+        (layout.store.leaf_bytes, layout.store.memtable_bytes) = (256, 500);
+    };
+    holds_with(with_small_leaves, async |stage| {
+        stage.add_newcomer().await?;
+        stage.client(WRITER).put("spare", 10).await.expect("all are well");
+        for name in (0..60).map(|nth| format!("b{nth:02}")) {
+            stage.client(WRITER).put(&name, 10).await.expect("all are well");
+            stage.client(WRITER).delete(&name).await.expect("all are well");
+        }
+        let damaged = stage.disk(A).id;
+        stage.machine(A).stop().await;
+        rot_a_leaf_at_a(&stage, "deleted/");
+        stage.machine(A).start();
+        sleep(ms(2000)).await;
+        stage.client(WRITER).delete("spare").await.expect("two members are well");
+        until("A's disk is replaced", || !stage.holders(KEY).contains(&damaged)).await?;
+        stage.until_whole().await?;
+        let _away = stage.isolate(B);
+        stage.client(WRITER).delete(KEY).await.expect("two members are well");
+        Ok(())
     });
 }
 

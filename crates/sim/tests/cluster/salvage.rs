@@ -65,6 +65,40 @@ fn a_sweep_deletes_only_the_salvaged_value_that_it_has_reviewed() {
     }
 }
 
+/// A put or a delete fails, and reaches only A. That sweeps, and is then destroyed.
+#[test]
+fn a_sweep_keeps_a_salvaged_value_if_only_one_disk_has_the_write_that_replaces_it() {
+    for deletes in [false, true] {
+        holds_uncached(async move |stage| {
+            stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+            stage.until_whole().await?;
+            lose_a_put_that_may_have_been_acknowledged(&stage).await?;
+            stage.machine(WRITER).start();
+            let all_have_it = || [A, B, C].iter().all(|&it| salvage_at(&stage, it).is_some());
+            until("it is set aside", || all_have_it() && stage.machine(WRITER).host().is_some())
+                .await?;
+            let (lost, key) = (version_at(&stage, A), format!("{:?}", stage.store_key(KEY)));
+            let unspread = stage.network.hold(move |it: &Message| {
+                let text = (it.text)();
+                let is_copy = it.to == A && it.from != WRITER && text.starts_with("Open");
+                (is_copy || (it.to != A && text.starts_with("Commit"))) && text.contains(&key)
+            });
+            let client = stage.client(WRITER).hanging_up_after(ms(2000));
+            match deletes {
+                true => assert!(client.delete(KEY).await.is_err()),
+                false => assert!(client.put(KEY, 300).await.is_err()),
+            }
+            stage.machine(WRITER).crash(Crash::Power);
+            assert!(version_at(&stage, A) > lost);
+            sleep(stage.layout.config.sweep_every * 2).await;
+            let has_spread = [B, C].iter().any(|&it| version_at(&stage, it) > lost);
+            stage.wipe(A);
+            drop(unspread);
+            if has_spread { Ok(()) } else { until_it_is_salvaged(&stage).await }
+        });
+    }
+}
+
 /// No get or scrub has met the rot, so the members list the later put as good.
 #[test]
 fn a_sweep_keeps_the_scraps_of_the_value_before_a_put_that_has_rotted_unnoticed() {

@@ -59,6 +59,7 @@ struct State {
     timing: Timing,
     slowdown: u32,
     hang: Option<Hang>,
+    is_in_place: bool,
     /// A flush that is submitted meanwhile does not complete until then.
     flushes_stuck_until: Duration,
     /// How much longer than usual the next write takes.
@@ -155,6 +156,7 @@ impl Drive {
             timing,
             slowdown: 1,
             hang: None,
+            is_in_place: true,
             flushes_stuck_until,
             next_write_delay: Duration::ZERO,
             last_id: 0,
@@ -226,6 +228,11 @@ impl Drive {
     /// Where its time has gone in the life of its last process, if it is timed as a hard disk.
     pub fn usage(&self) -> Usage {
         self.0.lock().usage
+    }
+
+    /// Takes it from its path, or puts it back. A store that has it open goes on using it.
+    pub fn set_in_place(&self, is_in_place: bool) {
+        self.0.lock().is_in_place = is_in_place;
     }
 
     /// Makes every request from now on take this many times as long.
@@ -331,6 +338,10 @@ impl Device for Cable {
 
     fn now(&self) -> Duration {
         executor::now()
+    }
+
+    fn is_in_place(&self) -> bool {
+        self.drive.0.lock().is_in_place
     }
 
     fn submit(&self, mut io: Io, sink: &Sink) {

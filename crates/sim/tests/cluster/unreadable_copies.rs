@@ -1,0 +1,227 @@
+//! A copy that cannot be read while its disk hands over is not erased, as the fault may pass.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+use cairn_cluster::{Error, Operation};
+use cairn_disk::Image;
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{Hold, Message, trace};
+use cairn_sim::cluster::{Crash, ms, until, until_nothing};
+
+use crate::handing_over::*;
+use crate::remains::lose;
+use crate::stage::*;
+
+/// A has left, and no copy can be read. Gives what ends the fault of A.
+async fn leave_beside_three_damaged_copies(
+    stage: &Stage,
+) -> Result<impl FnOnce() + use<>, Violation> {
+    let away = leave_with_a_put(stage, 1000).await?;
+    rot_byte(stage, &[B, C, D], 900).await;
+    let pass = rot_for_a_while(stage, A, 900, 900).await;
+    drop(away);
+    sleep(ms(10_000)).await;
+    Ok(pass)
+}
+
+async fn until_a_has_forgotten(stage: &Stage) -> Played {
+    until("A has forgotten", || stage.disk(A).leftover.is_empty()).await
+}
+
+#[test]
+fn an_unreadable_copy_is_kept_though_three_members_have_damaged_ones() {
+    holds_uncached(async |stage| {
+        leave_beside_three_damaged_copies(&stage).await?();
+        until_it_is_mended(&stage).await?;
+        until_a_has_forgotten(&stage).await
+    });
+}
+
+#[test]
+fn an_unreadable_copy_is_kept_though_its_object_has_been_given_tags_since() {
+    holds_uncached(async |stage| {
+        let away = leave_with_a_put(&stage, 1000).await?;
+        stage.client(WRITER).set_tags(KEY).await.expect("all are there");
+        rot_byte(&stage, &[B, C, D], 900).await;
+        let pass = rot_for_a_while(&stage, A, 900, 900).await;
+        drop(away);
+        sleep(ms(10_000)).await;
+        pass();
+        until_it_is_mended(&stage).await?;
+        until_a_has_forgotten(&stage).await
+    });
+}
+
+#[test]
+fn a_lost_disk_is_not_formatted_while_it_has_an_unreadable_copy() {
+    for restarts in [false, true] {
+        holds_uncached(async move |stage| {
+            let pass = drain_while_unreadable(&stage, 1).await?.remove(0);
+            let lost = stage.disk(A).id;
+            stage.order(Operation::DeclareLost(vec![lost])).await?;
+            sleep(ms(5000)).await;
+            if restarts {
+                stage.restart(A);
+            }
+            sleep(ms(5000)).await;
+            pass();
+            until_it_is_mended(&stage).await?;
+            until("it is formatted", || !stage.machine(A).replicas().is_empty()).await
+        });
+    }
+}
+
+#[test]
+fn a_lost_disk_that_keeps_an_unreadable_copy_says_what_frees_its_place() {
+    for ending in ["put", "delete", "blank drive"] {
+        holds_uncached(async move |stage| {
+            drop(drain_while_unreadable(&stage, 1).await?);
+            stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+            sleep(ms(5000)).await;
+            let told = stage.machine(A).host().expect("it runs").disks()[0].1.to_string();
+            assert!(told.contains(&format!("{KEY:?}")) && told.contains("blank drive"), "{told}");
+            match ending {
+                "put" => stage.put().await?,
+                "delete" => stage.client(WRITER).delete(KEY).await.expect("all are there"),
+                _ => stage.bring_back(A, Image::default()),
+            }
+            until("it is formatted", || !stage.machine(A).replicas().is_empty()).await
+        });
+    }
+}
+
+/// Counts the requests of one `kind` that A sends, for as long as the hold is kept.
+fn count_from_a(stage: &Stage, kind: &'static str) -> (Arc<AtomicUsize>, Hold) {
+    let count = Arc::new(AtomicUsize::new(0));
+    let counter = count.clone();
+    let hold = stage.network.hold(move |it: &Message| {
+        counter.fetch_add(usize::from(it.from == A && (it.text)().starts_with(kind)), SeqCst);
+        false
+    });
+    (count, hold)
+}
+
+#[test]
+fn a_disk_does_not_send_again_what_it_can_read_of_a_copy_that_it_keeps() {
+    for is_lost in [false, true] {
+        holds_uncached(async move |stage| {
+            stage.client(WRITER).put("another", 10).await.expect("all are well");
+            let pass = drain_while_unreadable(&stage, 1).await?.remove(0);
+            if is_lost {
+                stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+                sleep(ms(5000)).await;
+            }
+            let passes = trace::counted("lost-disk-redundant");
+            let [(sent, _one), (asked, _other)] = ["Append", "Piece"].map(|it| count_from_a(&stage, it));
+            sleep(ms(10_000)).await;
+            // One question for each member, in each of some twenty passes.
+            assert!(asked.load(SeqCst) < 150, "it has asked for {asked:?} pieces");
+            assert_eq!((sent.load(SeqCst), trace::counted("lost-disk-redundant")), (0, passes));
+            pass();
+            until_it_is_mended(&stage).await
+        });
+    }
+}
+
+#[test]
+fn a_rebuild_of_the_registry_neither_erases_an_unreadable_copy_nor_waits_for_it() {
+    for is_lost in [false, true] {
+        holds_uncached(async move |stage| {
+            let pass = drain_while_unreadable(&stage, 1).await?.remove(0);
+            if is_lost {
+                stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+                sleep(ms(3000)).await;
+            }
+            stage.registry.restore(Default::default());
+            stage.order(REBUILD).await?;
+            until_it_serves(&stage).await?;
+            sleep(ms(5000)).await;
+            pass();
+            until_it_is_mended(&stage).await
+        });
+    }
+}
+
+async fn until_it_serves(stage: &Stage) -> Played {
+    until_nothing(async || {
+        let put = stage.client(WRITER).hanging_up_after(ms(500)).put("another", 10).await;
+        put.err().map(|_| "the partition gives errors".into())
+    })
+    .await
+}
+
+/// All three members are destroyed, so none even lists the object.
+#[test]
+fn a_doubt_neither_erases_an_unreadable_copy_nor_waits_for_it() {
+    for (is_lost, is_old) in [(false, false), (false, true), (true, false), (true, true)] {
+        holds_uncached(async move |stage| {
+            for _ in 0..2 {
+                stage.add_newcomer().await?;
+            }
+            let away = leave_with_a_put(&stage, 1000).await?;
+            let pass = rot_for_a_while(&stage, A, 900, 900).await;
+            if is_lost {
+                stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+            }
+            let node_of = |disk| stage.map().seated(disk).node;
+            let members = Vec::from_iter(stage.holders(KEY).into_iter().map(node_of));
+            lose::<3>(&stage, members.try_into().expect("no move is under way")).await?;
+            drop(away);
+            sleep(ms(5000)).await;
+            stage.order(Operation::AcceptSurvivors).await?;
+            if is_old {
+                stage.raise_the_floor().await?;
+            }
+            sleep(ms(5000)).await;
+            assert_eq!(stage.client(READER).get(KEY).await, Err(Error::Damaged));
+            pass();
+            until_it_is_mended(&stage).await
+        });
+    }
+}
+
+/// B has lost its writes, C is behind and D has crashed, so they wait for A to forget its keys.
+async fn have_the_members_wait_for_a(stage: &Stage) -> Result<impl FnOnce() + use<>, Violation> {
+    let pass = leave_beside_three_damaged_copies(stage).await?;
+    let old = stage.snapshot(B);
+    let round = stage.hold_rounds(C);
+    {
+        let _missed = stage.cut(WRITER, [C]);
+        stage.client(WRITER).put("another", 10).await.expect("two members are there");
+    }
+    stage.let_reports_pass().await;
+    [C, D].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+    stage.bring_back(B, old);
+    until("B is found out", || !stage.disk(B).rolled_back.is_empty()).await?;
+    drop(round);
+    [C, D].into_iter().for_each(|node| stage.machine(node).start());
+    sleep(ms(10_000)).await;
+    Ok(pass)
+}
+
+#[test]
+fn members_without_a_quorum_do_not_have_an_unreadable_copy_erased() {
+    for declares_it_lost in [false, true] {
+        holds_uncached(async move |stage| {
+            let pass = have_the_members_wait_for_a(&stage).await?;
+            if declares_it_lost {
+                stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+                until_it_serves(&stage).await?;
+            }
+            pass();
+            until_it_is_mended(&stage).await
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "all say: stuck since N.Ns: the partition gives errors")]
+fn known_issue_members_without_a_quorum_wait_for_a_disk_that_keeps_an_unreadable_copy() {
+    holds_uncached(async |stage| {
+        drop(have_the_members_wait_for_a(&stage).await?);
+        until_it_serves(&stage).await
+    });
+}
