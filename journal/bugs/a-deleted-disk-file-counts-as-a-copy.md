@@ -17,5 +17,17 @@ as safe as with a disk that is destroyed just after them.
 
 ## Two at once
 
-Found by a tester who attacked the fix, and not mended. With the files of two disks deleted, both still serve but are given up, and no move starts while another member is gone (`can_start`).
-The partitions that they share stay where they are, though `status` says to wait. `declare-lost` ends that, and must be given while their nodes still run. It has no test yet.
+**How it showed.** A tester deleted the files of two disks. Both still served and were given up, and the partitions that they shared were never rebuilt, though `status` said to wait. One such disk beside a dead one did the same.
+
+**Cause.** No move started while a member that would stay was given up (`can_start`).
+
+**Fix.** A member that is given up and still answers may stay while another is replaced, and one that does not answer is replaced first. A report says the same of a drive that hangs, so the controller asks the node.
+
+**Tests.** `disks_that_leave_their_paths_at_once_are_rebuilt` and `a_disk_that_has_left_its_path_helps_to_rebuild_a_dead_one`, in `crates/sim/tests/cluster/displaced_disks.rs`. `no_move_begins_beside_a_disk_that_hangs` guards the other side.
+
+**Cost.** One call a second for each such disk, while it shares a partition with another that is gone. No format or message has changed.
+
+## A failure to look counted as gone
+
+Any error of `stat`, such as a lack of memory or of permission, had a healthy disk given up. Now only an error that says that the path leads nowhere does, or a file with no name left.
+The test is `a_file_has_not_left_its_path_just_because_that_cannot_be_looked_at`. The cost is that a file which is renamed while its path cannot be looked at is missed only once it can.

@@ -18,7 +18,7 @@ That is right if the map says that they have every write, since the put must the
 ## Fix
 
 If there is no whole to give, and `Map::have_every_write` is false of the members, `HandOver::give_to` gives a record of the loss to each member that answered and lacks the version. The member stores it as a round does (`Replica::record_loss`), and first salvages the value that it replaces.
-A partition that is bound for doubt gets no record, as the doubt already says that writes may be missing. `Offer::Unreadable` is unchanged: it takes two voters, and they have every write.
+At first a partition that was bound for doubt got no record; [now it does](a-move-erases-unreadable-copies.md#what-the-first-fix-missed). `Offer::Unreadable` is unchanged: it takes two voters, and they have every write.
 
 To keep the entry until the members have every write would not do: the roll call waits for the disk, and the members for the roll call. The record waits for no vote, round or roll call. Like an intact copy, it needs two members that answer and have room.
 

@@ -1,6 +1,6 @@
 # A move erases every copy of an object that cannot be read just then
 
-Kind: lost data. Status: partly fixed. Found by: a tester of the operator's tools.
+Kind: lost data. Status: fixed, but for a wait. Found by: a tester of the operator's tools.
 
 **How it showed.** One bit of each copy of 60 objects read wrong for a while. Their holders were drained meanwhile. When the fault had passed, all 60 still gave
 errors, though their bytes lay intact in the old holders' files. Merely adding two nodes lost 8. With no move, none was lost. Commit c8219df does the same.
@@ -8,9 +8,8 @@ errors, though their bytes lay intact in the old holders' files. Merely adding t
 **Cause.** A newcomer that finds no good copy takes the record of a loss, so that the move can end. The disk that has left then counted a copy that it could not
 read as handed over, once the members had its intact blocks. The block that failed two reads was erased, on one disk after another.
 
-**Fix.** A disk that has left keeps an object or a part that it cannot read, and tries again on each pass. It lets go once two members have the value whole, all three
-have stored bytes of their own, or none lists it any more. The move itself ends as before, and the partition's other keys are forgotten.
-`status` names the disk, counts what it keeps, and gives one key and the ways to end the wait: delete the object, or `declare-lost` the disk.
+**Fix.** A disk that has left keeps an object or a part that it cannot read (`anti_entropy/unreadable.rs`). It lets go once two members have the value whole, or none lists it any more.
+The move itself ends as before, and the partition's other keys are forgotten. `status` names the disk, counts what it keeps, and gives one key and the ways to end the wait.
 
 **Tests.** `a_move_erases_no_copy_that_cannot_be_read_just_then`, `any_one_of_the_unreadable_copies_mends_the_members_after_a_move` and
 `a_disk_that_keeps_an_unreadable_copy_forgets_the_rest_and_says_what_ends_the_wait`.
@@ -18,17 +17,31 @@ have stored bytes of their own, or none lists it any more. The move itself ends 
 **Cost.** While it keeps a key, the disk has not handed over that partition. So a drain does not end, `forget` is refused, the disk cannot take a seat there again, and it goes through
 its index again and again. No format or message has changed.
 
+## What the first fix missed
+
+Each has a test in `crates/sim/tests/cluster/unreadable_copies.rs`, which failed on all 24 seeds.
+
+| The copy was still erased if | Now | Test |
+|---|---|---|
+| all three members had damaged copies of their own | Only whole copies count. | `an_unreadable_copy_is_kept_though_three_members_have_damaged_ones` |
+| the object had been given tags since | A later version with the same bytes counts as the same value. | `an_unreadable_copy_is_kept_though_its_object_has_been_given_tags_since` |
+| the disk was lost | It hands over the rest, and nothing waits for it. But it is not formatted, and goes on trying. | `a_lost_disk_is_not_formatted_while_it_has_an_unreadable_copy` |
+| the registry was rebuilt | Its node answers the roll call once the members have all that it can read. | `a_rebuild_of_the_registry_neither_erases_an_unreadable_copy_nor_waits_for_it` |
+| the partition was in doubt | The same for `accept-survivors`. The members are given a record of the loss, so that they list the object. | `a_doubt_neither_erases_an_unreadable_copy_nor_waits_for_it` |
+| members without a quorum waited for the disk | It stays, and [they go on waiting](#what-is-left). | `members_without_a_quorum_do_not_have_an_unreadable_copy_erased` |
+
+**The rest was sent without end.** One object of 60 MiB kept 200 MiB/s flowing. Now the disk remembers one piece that no disk had, and each pass looks only for that. It sends again when that turns up,
+or a member has changed or restarted. A lost disk does not even go through its index until then (`a_disk_does_not_send_again_what_it_can_read_of_a_copy_that_it_keeps`).
+
+**Cost.** A drain now also waits for an object that has rotted for good at the same place on all four disks. `replace` is refused for a lost disk that keeps a copy, until the object is deleted or put again,
+or a blank drive is put in its place. A put that had failed before a doubt, and has rotted on a disk that has left, makes its key give errors until it is written again; the value before it is salvaged.
+
+`a_member_whose_fault_passes_is_mended_by_what_a_disk_has_left_with_it` demanded that such a disk forgets its copy. Now the disk is destroyed instead, so its scraps must still be enough.
+
 ## What is left
 
-Both take a fault that passes on one disk, and lasting damage to the same block on every other that has it.
+**Members without a quorum may wait for such a disk**, and their partition gives errors meanwhile. They go by the map, which does not tell a disk that has handed over from one that has forgotten.
+So does a roll call, if the rebuilt map does not know that the disk ever had the partition: it could be given a seat there while it has the old copy.
+`status` names the disk. To `declare-lost` it ends the wait, and erases no such copy. The test is `known_issue_members_without_a_quorum_wait_for_a_disk_that_keeps_an_unreadable_copy`.
 
-- **All three members have damaged copies of their own.** The fourth is erased: `known_issue_an_unreadable_copy_is_erased_if_three_members_have_damaged_ones`.
-- **The disk is lost**, and is then formatted: `known_issue_an_unreadable_copy_is_erased_with_a_disk_that_is_lost`.
-
-To keep these too would go against `a_member_whose_fault_passes_is_mended_by_what_a_disk_has_left_with_it` and `a_lost_disk_mends_the_last_member_or_gives_up_a_block_that_both_lack`,
-which demand that such a hand-over ends. And `declare-lost` would no longer end the wait.
-
-**The copy also goes if the partition gives errors until the disk has handed over**: after `rebuild-registry`, in a doubt, or when members that have lost writes wait for former ones.
-At first it stayed then too, and a random run never came out of its rebuild. To keep it, the map would have to tell a disk that has handed over from one that has forgotten. This has no test yet.
-
-**Attacked.** The fix held through a power cut, kills, a wiped member and rising floors. But the disk sends what it can read again in each pass, without end: one object of 60 MiB kept 200 MiB/s flowing, against 60 before.
+Only a value that some member lists is kept in this way. So an unreadable copy still goes if a later put has replaced it, though that may have rotted, or if an operator has accepted its loss while its disk was out of reach.

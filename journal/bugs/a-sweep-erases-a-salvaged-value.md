@@ -47,3 +47,13 @@ The other deletes of a sweep were read for the same fault. The key of a scrap, o
 
 Below the floor it was dropped too, as if it had been deleted. It is now handed over while its key is still lost (`a_salvaged_value_that_the_members_lack_is_handed_over_below_the_floor`).
 The cost is that a get which takes a possibly stale answer may be given a value that was deleted before the lost put, as it may when such a disk has that value under the key itself.
+
+## One disk's word was enough
+
+**How it showed.** Staged, from a reading of the code. A put or a delete of a lost key failed, and reached one member. That member's sweep deleted the salvaged value on all three. It was then destroyed, and nothing was left of the key.
+
+**Cause and fix.** `review_salvage` went by its own disk's entry. It now also reads the key from a quorum, which shows only what two members have flushed.
+
+**Test.** `a_sweep_keeps_a_salvaged_value_if_only_one_disk_has_the_write_that_replaces_it`, in `salvage.rs`. It fails on all 24 seeds without the fix.
+
+**Cost.** One read of a quorum before a salvaged value is deleted.

@@ -147,8 +147,12 @@ fn with_failing<const N: usize>(calls: [(i64, Vec<SeccompRule>); N], work: impl 
 #[test]
 fn a_file_has_not_left_its_path_just_because_that_cannot_be_looked_at() {
     let Scratch { path, disk, _folder } = Scratch::new(&PLAIN);
-    let path_is_given =
-        SeccompCondition::new(0, SeccompCmpArgLen::Dword, SeccompCmpOp::Eq, libc::AT_FDCWD as u32 as u64);
+    let path_is_given = SeccompCondition::new(
+        0,
+        SeccompCmpArgLen::Dword,
+        SeccompCmpOp::Eq,
+        libc::AT_FDCWD as u32 as u64,
+    );
     let rule = SeccompRule::new(vec![path_is_given.unwrap()]).unwrap();
     let expect_when_blind = |is_in_place| {
         let calls = [libc::SYS_statx, libc::SYS_newfstatat].map(|it| (it, vec![rule.clone()]));

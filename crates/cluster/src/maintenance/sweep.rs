@@ -181,16 +181,22 @@ impl Maintenance {
     async fn review_salvage(&self, salvage: &Key, kept: Version) {
         let key = key::as_kind(salvage, Kind::Object);
         let Ok(held) = self.replica.store.stat(key.clone()).await else { return };
-        let outdated = match held {
+        let seems_outdated = match held {
             Some(stat) if stat.version <= kept || stat.is_damaged() => false,
             Some(stat) => stat.object.is_none() || self.is_intact(&key, stat).await,
-            // This disk may have yet to copy the key, or may have dropped its tombstone.
-            None => self.coordinator.stat(&key, false).await == Ok(None),
+            None => true,
         };
-        if outdated {
+        if seems_outdated && self.is_current(&key, held).await {
             // What the key holds now may be salvaged in its turn.
             self.coordinator.erase_version(salvage, kept, held.map(|it| it.version)).await.ok();
         }
+    }
+
+    /// Whether the members agree with what this disk has of `key`. That may be a write that failed, or
+    /// the disk may be behind.
+    async fn is_current(&self, key: &Key, held: Option<Stat>) -> bool {
+        let value = held.filter(|it| it.object.is_some()).map(|it| it.version);
+        self.coordinator.stat(key, false).await.is_ok_and(|it| it.map(|it| it.version) == value)
     }
 
     /// An index knows nothing of rot that nobody has met.
@@ -231,9 +237,7 @@ impl Maintenance {
         } else if kept.version.born_in() >= floor.0 {
             return Some(false);
         }
-        // What this disk has may be a write that failed, or it may be behind.
-        let current = self.coordinator.stat(&key, false).await.ok()?;
-        Some(current.map(|it| it.version) == held.object.map(|_| held.version))
+        Some(self.is_current(&key, Some(held)).await)
     }
 
     /// Whatever fails here is tried again by the next sweep.

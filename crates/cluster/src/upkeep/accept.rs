@@ -169,10 +169,11 @@ impl Host {
         map: &Map,
         partitions: &[PartitionId],
     ) -> Vec<String> {
+        let serving = self.serving.lock().clone();
         let paths: Vec<_> = self.slots.read(|slots| {
-            let busy = slots
-                .iter()
-                .filter(|(_, slot)| partitions.iter().any(|&id| slot.is_handing_over(map, id)));
+            let busy = slots.iter().filter(|(_, slot)| {
+                partitions.iter().any(|&id| slot.is_handing_over(&serving, map, id))
+            });
             busy.map(|(path, _)| path.clone()).collect()
         });
         paths.iter().for_each(|path| self.examine_again(path));

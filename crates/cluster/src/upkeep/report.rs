@@ -123,7 +123,7 @@ impl Host {
         let unreported = self.unreported.lock().clone().filter(is_lasting).map(|(_, why)| why);
         for disk in &serving {
             problems.extend(disk.problem());
-            problems.extend(disk.unreadable.lock().clone());
+            problems.extend(disk.unreadable_problem(&self.name));
             self.note(disk.report());
         }
         let stuck = self.disks().into_iter().filter(|(_, state)| state.is_problem());

@@ -56,7 +56,8 @@ impl Host {
         }
         let all = map.partitions().map(|(id, _)| id);
         let mut left: Vec<_> = self.slots.read(|slots| {
-            all.filter(|&id| slots.values().any(|slot| slot.is_handing_over(map, id))).collect()
+            all.filter(|&id| slots.values().any(|slot| slot.is_handing_over(&serving, map, id)))
+                .collect()
         });
         self.resume_hand_overs(map, &left);
         for disk in serving.values() {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
+use rustix::io::Errno;
 
 use crate::{Buffer, Command, IoError};
 
@@ -116,15 +117,18 @@ impl DiskFile {
         self.direct
     }
 
-    /// Whether its path still leads to it.
+    /// Whether its path still leads to it. A failure to look is no sign that it does not.
     pub fn is_in_place(&self) -> bool {
-        let (Ok(open), Ok(named)) = (self.file.metadata(), self.path.metadata()) else {
-            return false;
-        };
-        match open.file_type().is_block_device() {
+        let Ok(open) = self.file.metadata() else { return true };
+        let is_device = open.file_type().is_block_device();
+        match self.path.metadata() {
             // A device's node may be made anew, and be the same device.
-            true => open.rdev() == named.rdev(),
-            false => (open.dev(), open.ino()) == (named.dev(), named.ino()),
+            Ok(named) if is_device => open.rdev() == named.rdev(),
+            Ok(named) => (open.dev(), open.ino()) == (named.dev(), named.ino()),
+            Err(error) => match Errno::from_io_error(&error) {
+                Some(Errno::NOENT | Errno::NOTDIR | Errno::LOOP | Errno::STALE) => false,
+                _ => is_device || open.nlink() > 0,
+            },
         }
     }
 

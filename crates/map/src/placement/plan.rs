@@ -21,6 +21,8 @@ pub struct Obstacles {
     pub tried: BTreeSet<PartitionId>,
     /// How full each disk really is.
     pub fill_percent: BTreeMap<DiskId, u64>,
+    /// The disks that are given up and still answer, as one does that has left its path.
+    pub doomed: BTreeSet<DiskId>,
 }
 
 /// Why a step is taken, most urgent first.
@@ -248,8 +250,9 @@ impl<'a> Planner<'a> {
         }
         let entry = |disk: DiskIndex| layout.fleet.disks[disk];
         let lost = row.iter().filter(|&&disk| entry(disk).is_lost()).count();
-        let urgency =
-            |&disk: &_| (entry(disk).is_lost(), entry(disk).is_gone(), entry(disk).draining);
+        let urgency = |&disk: &_| {
+            (entry(disk).is_lost(), self.is_away(disk), entry(disk).is_gone(), entry(disk).draining)
+        };
         let worst = row.into_iter().max_by_key(urgency)?;
         let reason = match lost {
             2.. => Reason::Reseat,
@@ -424,12 +427,18 @@ impl<'a> Planner<'a> {
         let disks = &self.layout.fleet.disks;
         let urgent = reason <= Reason::Rebuild;
         let fit =
-            |disk: DiskIndex| if urgent { !disks[disk].is_gone() } else { self.is_sound(id, disk) };
+            |disk: DiskIndex| if urgent { !self.is_away(disk) } else { self.is_sound(id, disk) };
         !self.busy[id.0 as usize]
             && (urgent || self.may_join_more(to))
             && beside(self.layout.row(id), from).all(fit)
             && disks[to].takes(id)
             && self.reaches(to, beside(self.layout.row(id), from))
+    }
+
+    /// Whether a disk is gone, and can take no part in a move.
+    fn is_away(&self, disk: DiskIndex) -> bool {
+        let disk = self.layout.fleet.disks[disk];
+        disk.is_lost() || (disk.is_gone() && !self.obstacles.doomed.contains(&disk.id))
     }
 
     fn is_sound(&self, id: PartitionId, disk: DiskIndex) -> bool {

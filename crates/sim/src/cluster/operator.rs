@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use cairn_cluster::{Operation, OperationError};
 use cairn_disk::Image;
-use cairn_map::{Loss, NodeId, Presence, VoterRole};
+use cairn_map::{Disk, Loss, NodeId, Presence, VoterRole};
 use futures::future::join_all;
 
-use super::machinery::{dice, executor};
+use super::machinery::{dice, executor, trace};
 use super::{Crash, Machine, World, ms, oracle};
 
 /// How long after the faults a drive that does not open is given to recover.
@@ -27,6 +27,9 @@ pub(super) async fn attend(world: Rc<World>) {
             if executor::now() > hopeless_at {
                 replace_unreadable_drives(&world, &machine);
             }
+        }
+        if executor::now() > hopeless_at + HOPE * 4 {
+            stop_waiting_for_unreadable_copies(&world).await;
         }
         rebuild_registry(&world).await;
         write_off_the_dead(&world).await;
@@ -111,6 +114,31 @@ fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
             world.roll_back(machine.id, slot, Image::default());
             machine.start();
         }
+    }
+}
+
+/// A disk that keeps a copy which no disk can read may hold up a round, or the only place for a member.
+async fn stop_waiting_for_unreadable_copies(world: &World) {
+    if trace::counted("unreadable-copy-kept") == 0 || world.map().troubles().is_empty() {
+        return;
+    }
+    for machine in world.machines() {
+        let states = machine.host().map(|host| host.disks()).unwrap_or_default();
+        if let Some((path, _)) = states.iter().find(|it| it.1.to_string().contains("a blank drive")) {
+            tracing::info!(path = "an operator had to give up an unreadable copy");
+            world.wipes.borrow_mut().push((machine.id, executor::now()));
+            world.roll_back(machine.id, Machine::slot(path), Image::default());
+            return machine.start();
+        }
+    }
+    let (map, machine) = (world.map(), world.machine(node_to_ask(world)));
+    let troubles = machine.perform(async |host| host.troubles().await).await.unwrap_or_default();
+    let is_named = |disk: &&Disk| {
+        troubles.iter().any(|it| it.contains(&format!("{} cannot finish handing over", disk.id)))
+    };
+    if let Some(disk) = map.disks().find(is_named) {
+        tracing::info!(path = "an operator had to stop waiting for an unreadable copy");
+        world.operate(machine.id, Operation::DeclareLost(vec![disk.id])).await.ok();
     }
 }
 

@@ -115,7 +115,8 @@ fn a_disk_does_not_send_again_what_it_can_read_of_a_copy_that_it_keeps() {
                 sleep(ms(5000)).await;
             }
             let passes = trace::counted("lost-disk-redundant");
-            let [(sent, _one), (asked, _other)] = ["Append", "Piece"].map(|it| count_from_a(&stage, it));
+            let [(sent, _one), (asked, _other)] =
+                ["Append", "Piece"].map(|it| count_from_a(&stage, it));
             sleep(ms(10_000)).await;
             // One question for each member, in each of some twenty passes.
             assert!(asked.load(SeqCst) < 150, "it has asked for {asked:?} pieces");

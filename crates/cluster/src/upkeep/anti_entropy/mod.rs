@@ -25,6 +25,7 @@ mod seal;
 mod search;
 mod silent;
 mod source;
+mod unreadable;
 mod witness;
 
 pub(super) use digests::Digests;
@@ -32,3 +33,4 @@ pub(super) use hand_over::HandOver;
 pub(super) use listing::PAGE_ENTRIES;
 pub(super) use partial_writes::PartialWrites;
 pub(super) use round::Lane;
+pub(super) use unreadable::Unreadable;

@@ -108,10 +108,10 @@ impl HandOver<'_> {
         if !has_left || !is_data || stat.object.is_none() {
             return Ok(None);
         }
-        let ours = self.store.stat(key.clone()).await?.filter(|it| !it.is_lost());
+        let Some(ours) = self.store.stat(key.clone()).await? else { return Ok(None) };
         // A store that has lost part of its index can no longer make a note of damage.
-        let (is_noted, notes) = (ours.is_some_and(|it| it.is_damaged()), self.store.lost_leaves()?);
-        if ours.is_none() || (!is_noted && notes == 0) || !self.is_wanted(entry).await {
+        let may_be_damaged = ours.is_damaged() || self.store.lost_leaves()? > 0;
+        if !may_be_damaged || ours.is_lost() || !self.is_wanted(entry).await {
             return Ok(None);
         }
         let reader = self.store.open(key.clone()).await?.ok_or(Refusal::Missing)?;

@@ -123,6 +123,12 @@ impl Liveness {
         self.nodes.values().map(|heard| &heard.report)
     }
 
+    /// The disks that are open, and hang or have left their paths.
+    pub fn unfit(&self, upkeep: &Upkeep) -> impl Iterator<Item = DiskId> {
+        let disks = self.storing(upkeep).flat_map(|(_, report)| &report.disks);
+        disks.filter(|it| it.serving && it.unfit).map(|it| it.disk)
+    }
+
     pub fn obstacles(&self) -> Obstacles {
         let mut obstacles = Obstacles::default();
         for (&node, Heard { report, .. }) in &self.nodes {

@@ -5,19 +5,20 @@
 
 mod liveness;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::pin::pin;
 
 use cairn_map::placement::{Obstacles, Reason, Step};
-use cairn_map::{Change, DiskId, Epoch, Map, PartitionId, Presence, placement, registry};
-use futures::future::{join, select};
+use cairn_map::{Change, Disk, DiskId, Epoch, Map, PartitionId, Presence, placement, registry};
+use futures::future::{join, join_all, select};
 
 use self::liveness::Liveness;
 use super::Host;
 use super::operate::stored_bytes;
 use crate::Instant;
 use crate::jobs::{Blocker, Job};
+use crate::message::{Answer, Question};
 use crate::restore::NO_MAJORITY;
 
 /// How many partitions may be joining one disk for no more urgent reason than balance.
@@ -44,6 +45,8 @@ struct Controller<'a> {
     reliefs: BTreeMap<PartitionId, (u32, Instant)>,
     /// The least that each disk has held since those tries began.
     least_used_bytes: BTreeMap<DiskId, u64>,
+    /// The disks that are given up, and answered when they were last asked.
+    doomed: BTreeSet<DiskId>,
     lost_disks: usize,
     /// How many had been added then, and had yet to open.
     unopened_disks: usize,
@@ -93,6 +96,7 @@ impl<'a> Controller<'a> {
             planned: None,
             reliefs: BTreeMap::new(),
             least_used_bytes: BTreeMap::new(),
+            doomed: BTreeSet::new(),
             lost_disks: 0,
             unopened_disks: 0,
             moving: 0,
@@ -111,6 +115,7 @@ impl<'a> Controller<'a> {
                 reports_due = node.now() + period;
                 if let Ok(reports) = node.env.registry.reports(None).await {
                     self.liveness.hear(reports, node.now(), upkeep);
+                    self.doomed = self.find_doomed(&node.map()).await;
                 }
             }
             let epoch = node.map().epoch();
@@ -121,6 +126,24 @@ impl<'a> Controller<'a> {
             self.host.sleep(upkeep.retry_after.max(self.host.debounce() / 2)).await;
             node.env.runtime.within(reports_due - node.now(), node.follower.after(epoch)).await;
         }
+    }
+
+    /// A report does not tell a disk that has left its path from one that hangs, so their nodes are
+    /// asked. That matters only where another member is gone too.
+    async fn find_doomed(&self, map: &Map) -> BTreeSet<DiskId> {
+        let blocks_a_rebuild = |disk: &&Disk| {
+            let mut seats = map.partitions_of(disk).flat_map(|(_, it)| it.seats);
+            disk.presence == Presence::GivenUp
+                && seats.any(|it| it != disk.id && map.seated(it).is_gone())
+        };
+        let unfit = self.liveness.unfit(&self.host.upkeep).filter_map(|id| map.disk(id));
+        let asked = unfit.filter(blocks_a_rebuild).map(async |disk| {
+            match self.host.ask_briefly(disk.node, Question::Probe).await {
+                Some(Answer::Serving(disks, _)) if disks.contains(&disk.id) => Some(disk.id),
+                _ => None,
+            }
+        });
+        join_all(asked).await.into_iter().flatten().collect()
     }
 
     async fn act(&mut self) -> Result<(), registry::Error> {
@@ -184,6 +207,7 @@ impl<'a> Controller<'a> {
             return Vec::new();
         }
         let mut obstacles = self.liveness.obstacles();
+        obstacles.doomed = self.doomed.clone();
         self.review_reliefs(map);
         let tried = self.reliefs.iter().filter(|(_, (_, due))| now < *due).map(|(&id, _)| id);
         obstacles.tried = tried.collect();
@@ -250,7 +274,7 @@ impl<'a> Controller<'a> {
 /// epochs change nothing that bears on it.
 fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-    (&obstacles.severed, &obstacles.full).hash(&mut hasher);
+    (&obstacles.severed, &obstacles.full, &obstacles.doomed).hash(&mut hasher);
     for disk in map.disks() {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
         (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);

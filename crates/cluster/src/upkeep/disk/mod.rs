@@ -202,10 +202,18 @@ impl Slot {
     }
 
     /// Whether it can be read, and may have something of partition `id` that the members lack.
-    pub fn is_handing_over(&self, map: &Map, id: PartitionId) -> bool {
+    pub fn is_handing_over(
+        &self,
+        serving: &BTreeMap<DiskId, Arc<ServingDisk>>,
+        map: &Map,
+        id: PartitionId,
+    ) -> bool {
         match self.state {
             DiskState::Opening => true,
-            DiskState::Serving(disk) => !map.shows(id, disk),
+            DiskState::Serving(disk) => {
+                !map.shows(id, disk)
+                    && !serving.get(&disk).is_some_and(|it| it.has_given_what_it_can(map, id))
+            }
             _ => match &self.handing_over {
                 Some(pending) if !self.is_given_up() => {
                     self.is_in_use() && pending.includes(map, id)
@@ -341,6 +349,7 @@ impl Host {
                 OpenFailure::Passing(reason)
                 | OpenFailure::NoRegistry(reason)
                 | OpenFailure::Unreadable(reason)
+                | OpenFailure::MayBeReadAgain(reason)
                 | OpenFailure::Lasting(reason) => DiskState::Unused(reason.clone()),
                 &OpenFailure::Kept(disk) => {
                     tracing::debug!(path = "lost-disk-kept");

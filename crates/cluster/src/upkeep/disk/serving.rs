@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use cairn_map::{Change, DiskId, Epoch, Loss, Map, Presence};
+use cairn_map::{Change, DiskId, Epoch, Loss, Map, PartitionId, Presence};
 use cairn_store::{Error, Event};
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use super::watchdog::Watchdog;
 use crate::policy::{Budget, RateLimiter};
 use crate::restore::{FloorNotes, known_nodes};
 use crate::upkeep::Host;
-use crate::upkeep::anti_entropy::{Digests, Lane, PartialWrites};
+use crate::upkeep::anti_entropy::{Digests, Lane, PartialWrites, Unreadable};
 use crate::{DiskReport, Node, Replica};
 
 /// One opening of one disk.
@@ -34,8 +34,8 @@ pub(in crate::upkeep) struct ServingDisk {
     pub lacks_room: Mutex<[bool; 2]>,
     /// For each lane, the lost disk that its last round waited for.
     pub awaited: Mutex<[Option<String>; 2]>,
-    /// What the last pass over its leftovers kept because it could not be read, in words.
-    pub unreadable: Mutex<Option<String>>,
+    /// What the last pass over its leftovers kept because it could not be read.
+    pub unreadable: Mutex<Option<Arc<Unreadable>>>,
     /// The bytes of copies that are on their way here.
     pub arriving: Budget,
     pub watchdog: Arc<Watchdog>,
@@ -107,6 +107,21 @@ impl ServingDisk {
         }
         let problem = "has no room for what it must copy; add disks or delete objects";
         self.lacks_room.lock().contains(&true).then(|| format!("{} {problem}", self.id()))
+    }
+
+    /// Tells an operator why it has not forgotten all its leftovers, and what ends the wait.
+    pub fn unreadable_problem(&self, node: &str) -> Option<String> {
+        let (id, kept) = (self.id(), self.unreadable.lock().as_ref()?.describe());
+        Some(format!(
+            "{id} cannot finish handing over: {kept}; `cairn admin declare-lost {node} {}` also ends \
+             the wait, and erases none of them",
+            id.0
+        ))
+    }
+
+    /// Whether it has left partition `id`, and the members have all that it can read of that.
+    pub(super) fn has_given_what_it_can(&self, map: &Map, id: PartitionId) -> bool {
+        self.unreadable.lock().as_ref().is_some_and(|it| it.is_all_that_is_left(map, id))
     }
 
     /// Why this opening is over, if `map` says that it is.
