@@ -124,7 +124,8 @@ async fn stop_waiting_for_unreadable_copies(world: &World) {
     }
     for machine in world.machines() {
         let states = machine.host().map(|host| host.disks()).unwrap_or_default();
-        if let Some((path, _)) = states.iter().find(|it| it.1.to_string().contains("a blank drive")) {
+        if let Some((path, _)) = states.iter().find(|it| it.1.to_string().contains("a blank drive"))
+        {
             tracing::info!(path = "an operator had to give up an unreadable copy");
             world.wipes.borrow_mut().push((machine.id, executor::now()));
             world.roll_back(machine.id, Machine::slot(path), Image::default());

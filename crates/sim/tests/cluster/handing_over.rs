@@ -290,7 +290,8 @@ async fn rot_a_block_each(stage: &Stage, key: &Key) {
 }
 
 async fn until_a_has_done_what_it_can(stage: &Stage) -> Played {
-    let waits = || trace::counted("block-awaits-absentee") > 0;
+    let waits =
+        || trace::counted("block-awaits-absentee") + trace::counted("unreadable-copy-kept") > 0;
     until("A has tried", || waits() || stage.disk(A).leftover.is_empty()).await
 }
 
@@ -364,10 +365,15 @@ fn the_wait_for_a_block_ends_if_its_disk_is_declared_lost_or_the_object_is_delet
             drop(a_is_away);
             until_a_has_done_what_it_can(&stage).await?;
             assert!(!stage.disk(A).leftover.is_empty());
-            match deletes {
-                true => stage.client(WRITER).delete(KEY).await.expect("all are there"),
-                false => stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?,
+            assert_eq!(trace::counted("unreadable-copy-kept"), 0);
+            if !deletes {
+                stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;
+                // All that it still waits for is that its own fault passes.
+                until("A has left its scraps", || trace::counted("unreadable-copy-kept") > 0)
+                    .await?;
+                assert!(scraps_at(&stage, C).await > 0);
             }
+            stage.client(WRITER).delete(KEY).await.expect("all are there");
             until("A has handed over", || stage.disk(A).leftover.is_empty()).await
         });
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use cairn_cluster::{Error, Operation};
+use cairn_cluster::{DiskState, Error, Operation};
 use cairn_disk::Image;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -55,6 +55,15 @@ fn an_unreadable_copy_is_kept_though_its_object_has_been_given_tags_since() {
     });
 }
 
+/// A disk that was declared lost while it served is formatted only when asked, or after a restart.
+async fn until_a_is_free(stage: &Stage) -> Played {
+    let is_free = |state: &DiskState| {
+        matches!(state, DiskState::Serving(_)) || state.to_string().contains("remove or replace it")
+    };
+    let disks = || stage.machine(A).host().map(|it| it.disks()).unwrap_or_default();
+    until("its place is free", || disks().iter().any(|it| is_free(&it.1))).await
+}
+
 #[test]
 fn a_lost_disk_is_not_formatted_while_it_has_an_unreadable_copy() {
     for restarts in [false, true] {
@@ -69,7 +78,7 @@ fn a_lost_disk_is_not_formatted_while_it_has_an_unreadable_copy() {
             sleep(ms(5000)).await;
             pass();
             until_it_is_mended(&stage).await?;
-            until("it is formatted", || !stage.machine(A).replicas().is_empty()).await
+            until_a_is_free(&stage).await
         });
     }
 }
@@ -88,7 +97,7 @@ fn a_lost_disk_that_keeps_an_unreadable_copy_says_what_frees_its_place() {
                 "delete" => stage.client(WRITER).delete(KEY).await.expect("all are there"),
                 _ => stage.bring_back(A, Image::default()),
             }
-            until("it is formatted", || !stage.machine(A).replicas().is_empty()).await
+            until_a_is_free(&stage).await
         });
     }
 }

@@ -120,7 +120,7 @@ impl ServingDisk {
     }
 
     /// Whether it has left partition `id`, and the members have all that it can read of that.
-    pub(super) fn has_given_what_it_can(&self, map: &Map, id: PartitionId) -> bool {
+    pub fn has_given_what_it_can(&self, map: &Map, id: PartitionId) -> bool {
         self.unreadable.lock().as_ref().is_some_and(|it| it.is_all_that_is_left(map, id))
     }
 
