@@ -37,11 +37,12 @@ or a member has changed or restarted. A lost disk does not even go through its i
 or a blank drive is put in its place. A put that had failed before a doubt, and has rotted on a disk that has left, makes its key give errors until it is written again; the value before it is salvaged.
 
 `a_member_whose_fault_passes_is_mended_by_what_a_disk_has_left_with_it` demanded that such a disk forgets its copy. Now the disk is destroyed instead, so its scraps must still be enough.
+Two scenes with a lost absentee demanded it too, and now wait until the disk has left its scraps.
 
 ## What is left
 
 **Members without a quorum may wait for such a disk**, and their partition gives errors meanwhile. They go by the map, which does not tell a disk that has handed over from one that has forgotten.
-So does a roll call, if the rebuilt map does not know that the disk ever had the partition: it could be given a seat there while it has the old copy.
+So does a roll call, if the rebuilt map does not know that the disk ever had the partition: it could be given a seat there while it has the old copy. That was read in the code, and not staged.
 `status` names the disk. To `declare-lost` it ends the wait, and erases no such copy. The test is `known_issue_members_without_a_quorum_wait_for_a_disk_that_keeps_an_unreadable_copy`.
 
 Only a value that some member lists is kept in this way. So an unreadable copy still goes if a later put has replaced it, though that may have rotted, or if an operator has accepted its loss while its disk was out of reach.

@@ -24,3 +24,8 @@ The disk still counts as not read in full, so it is formatted only when its part
 None for a sound disk. By reasoning: a key of an older run that a lost leaf's filter matches by chance is given up with that leaf's own.
 
 Attacked: only read. Nothing was found.
+
+## A leaf with the dates of deleted objects
+
+A reader feared that a disk which has lost such a leaf would stay in service and fail every delete. Staged, it does not: as with any lost leaf, the disk is recorded as lost and is replaced
+(`a_disk_that_has_lost_a_leaf_with_dates_of_deleted_objects_is_replaced`).
