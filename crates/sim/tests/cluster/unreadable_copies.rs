@@ -235,3 +235,19 @@ fn known_issue_members_without_a_quorum_wait_for_a_disk_that_keeps_an_unreadable
         until_it_serves(&stage).await
     });
 }
+
+/// The fault never passes, and the operator who attends the end of each run does what `status` says.
+#[test]
+fn the_advice_of_status_ends_the_wait_for_an_unreadable_copy() {
+    holds_uncached(async |stage| have_the_members_wait_for_a(&stage).await.map(drop));
+    // There is no other place for a third member.
+    holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+        stage.until_whole().await?;
+        rot_byte(&stage, &[A, B, C], 900).await;
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        until("A keeps its copy", || trace::counted("unreadable-copy-kept") > 0).await?;
+        stage.restart(A);
+        Ok(())
+    });
+}
