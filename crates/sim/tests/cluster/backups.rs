@@ -1,17 +1,19 @@
 //! The members' drives are restored from a backup, as the operator's guide says.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use cairn_cluster::{Operation, key};
 use cairn_disk::Image;
-use cairn_map::{Bucket, Disk};
+use cairn_map::{Bucket, Disk, NodeId};
 use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Value, ms, until};
+use cairn_sim::cluster::{Layout, Value, World, ms, script, until, until_nothing};
 
 use crate::stage::*;
 
-const MEMBERS: [cairn_map::NodeId; 3] = [A, B, C];
+const MEMBERS: [NodeId; 3] = [A, B, C];
 
 async fn back_up(stage: &Stage) -> [Image; 3] {
     stage.let_reports_pass().await;
@@ -310,4 +312,41 @@ fn a_removed_bucket_comes_back_though_all_its_seats_have_moved_since_the_backup(
         assert_eq!(stage.client(READER).in_bucket(back).get_salvaged(KEY).await, Ok(Some(value)));
         Ok(())
     });
+}
+
+/// The fourth node may be drained only because the first has a new disk, which the image replaces.
+#[test]
+fn a_disk_that_is_taken_back_is_no_longer_draining_and_takes_the_seats_of_its_successor() {
+    const FOURTH: NodeId = NodeId(4);
+    let layout = || {
+        let mut layout = Layout::plain(4);
+        layout.upkeep.partitions_per_disk = 3;
+        layout
+    };
+    let scene = async |world: Rc<World>| {
+        let disk = |node| world.map().disks_of(node).last().expect("it has one").clone();
+        let order = async |it: Operation| {
+            until_nothing(async || world.operate(FOURTH, it.clone()).await.err()).await
+        };
+        world.fill(10).await?;
+        let (first, image) = (disk(A).id, world.machine(A).drives()[0].disk().snapshot());
+        let rounds = world.network.hold(|it: &Message| (it.text)().starts_with("Compare"));
+        order(Operation::Drain(vec![first])).await?;
+        MEMBERS.into_iter().for_each(|node| world.roll_back(node, 0, Image::default()));
+        MEMBERS.into_iter().for_each(|node| world.machine(node).start());
+        drop(rounds);
+        until("all have new disks", || MEMBERS.iter().all(|&it| disk(it).id.0 > 4)).await?;
+        order(Operation::Drain(vec![disk(FOURTH).id])).await?;
+        until("the fourth is drained", || disk(FOURTH).partitions.is_empty()).await?;
+
+        let successor = disk(A).id;
+        world.roll_back(A, 0, image);
+        world.machine(A).start();
+        until("it is taken back", || !world.map().seated(first).is_lost()).await?;
+        let is_rebuilt = || world.map().disk(successor).is_none_or(|it| it.partitions.is_empty());
+        until("the successor's partitions are rebuilt", is_rebuilt).await?;
+        assert!(disk(FOURTH).draining && disk(FOURTH).partitions.is_empty());
+        Ok(())
+    };
+    campaign(12).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
 }

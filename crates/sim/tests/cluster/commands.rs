@@ -1,14 +1,14 @@
-//! Operators whose commands race.
+//! Operators whose commands race, or stand in the way of healing.
 
 use std::rc::Rc;
 
 use cairn_cluster::Operation;
 use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Layout, Workload, World, script};
+use cairn_sim::cluster::{Crash, Layout, Workload, World, script, until_nothing};
 use futures::future::join_all;
 
-use crate::stage::{Played, campaign};
+use crate::stage::*;
 
 /// The cluster can spare either of two nodes, but not both.
 fn one_of_two_drains_is_refused(nodes: u32, fill_percent: u64, reason: &'static str) {
@@ -56,4 +56,23 @@ fn of_two_drains_that_would_leave_too_few_nodes_one_is_refused_whole() {
 #[test]
 fn of_two_drains_that_would_leave_too_little_room_one_is_refused_whole() {
     one_of_two_drains_is_refused(5, 60, "would have room for");
+}
+
+#[test]
+fn a_rebuild_that_only_a_drained_disk_could_take_says_so_and_ends_after_an_undrain() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let drained = stage.disk(D).id;
+        stage.order(Operation::Drain(vec![drained])).await?;
+        stage.machine(A).crash(Crash::Power);
+        stage.give_up(A).await?;
+        let is_silent = async || {
+            let found = stage.machine(READER).perform(async |host| host.diagnose().await).await;
+            let said = found.expect("it runs").troubles.join("\n");
+            (!said.contains(&format!("`cairn admin undrain` one of: {drained} ("))).then_some(said)
+        };
+        until_nothing(is_silent).await?;
+        stage.order(Operation::Undrain(vec![drained])).await?;
+        stage.until_whole().await
+    });
 }

@@ -69,6 +69,7 @@ const ONCE_FAILED: &[u64] = &[
     139269452269933,
     242929619780917,
     242929619787960,
+    118358124827793,
 ];
 
 /// The same for forks.
@@ -159,14 +160,6 @@ fn seeds_that_once_failed_pass() {
         let replay = |run: Run| simulation(Run::quiet(seeds[run.seed as usize]));
         Campaign::new(0, seeds.len() as u64).run(replay).expect_no_violation();
     }
-}
-
-/// A change to the code may give this seed another run. It must then become a scene.
-#[test]
-#[should_panic(expected = "is lost (it came back blank); 2 partitions are to be rebuilt")]
-fn known_issue_a_rebuild_waits_in_silence_if_the_only_disks_that_could_take_it_are_draining() {
-    let replay = |_: Run| simulate(Run::quiet(118358124827793));
-    Campaign::new(0, 1).run(replay).expect_no_violation();
 }
 
 #[test]

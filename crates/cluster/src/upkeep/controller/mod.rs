@@ -10,7 +10,9 @@ use std::hash::{Hash, Hasher};
 use std::pin::pin;
 
 use cairn_map::placement::{Obstacles, Reason, Step};
-use cairn_map::{Change, DiskId, Epoch, Map, PartitionId, Presence, placement, registry};
+use cairn_map::{
+    Change, DiskId, Epoch, Map, PartitionId, Presence, Shortfall, placement, registry,
+};
 use futures::future::{join, select};
 
 use self::liveness::Liveness;
@@ -32,6 +34,8 @@ const REST_AFTER_PLANNING: u32 = 8;
 /// A node that is further behind than the log goes back must fetch the whole map. So the log is
 /// kept `compact_every` deltas longer for each so many partitions.
 const PARTITIONS_PER_LOG: u32 = 32 * 1024;
+/// A shortfall names no more than so many of the disks that are draining.
+const NAMED_DISKS: usize = 8;
 
 struct Controller<'a> {
     host: &'a Host,
@@ -204,7 +208,7 @@ impl<'a> Controller<'a> {
         let plan = placement::plan(map, stored_bytes, IDLE_JOINS, &obstacles);
         let planned_at = self.host.node.now();
         self.hold_until = planned_at + (planned_at - now) * REST_AFTER_PLANNING;
-        *self.host.shortfall.lock() = plan.shortfall.map(|shortfall| shortfall.to_string());
+        *self.host.shortfall.lock() = plan.shortfall.map(|shortfall| explain(map, &shortfall));
         // Beside a member on probation, every quorum would need a disk that may not yet take keys.
         let (early, due): (Vec<_>, _) = plan.steps.into_iter().partition(
             |it| matches!(it.change, Change::StartMove { partition, .. } if map.has_probation(partition)),
@@ -243,6 +247,17 @@ impl<'a> Controller<'a> {
             let soon = self.host.node.now() + self.host.upkeep.report_every * PLAN_PERIODS;
             self.reliefs.values_mut().for_each(|(tries, due)| (*tries, *due) = (0, soon.min(*due)));
         }
+    }
+}
+
+/// The `shortfall`, and the first few disks that are passed over only because they are draining.
+fn explain(map: &Map, shortfall: &Shortfall) -> String {
+    let draining = map.disks().filter(|it| it.draining && !it.is_gone()).take(NAMED_DISKS);
+    let places = draining
+        .filter_map(|it| Some(format!("{} ({} on {})", it.id, it.path, map.node(it.node)?.name)));
+    match Vec::from_iter(places).join(", ") {
+        none if none.is_empty() => shortfall.to_string(),
+        disks => format!("{shortfall}; or `cairn admin undrain` one of: {disks}"),
     }
 }
 
