@@ -48,7 +48,11 @@ or holds less than at any time since the tries began (`a_seat_that_fitted_nowher
 That was first counted in percent, so small deletes went unnoticed, and now in bytes (`…_is_tried_again_soon_after_a_little_is_deleted`). The shortest pause is always kept, so steady deletes can cost
 a try every ten reporting periods (`steady_deletes_leave_a_pause_between_the_tries`). A partition that shrinks while no disk's use falls still waits for the pause.
 
-The first of those tests had passed by luck. The seat went to whichever disk had too few seats, however full, and not to the new one. It now goes to the emptiest that can take it.
+The first of those tests had passed by luck. The seat went to whichever disk had too few seats, however full, and not to the new one. It now goes to the one with most room.
+
+A review found three faults in that change, which chose the lowest fill in percent. A small empty disk was preferred to a large one with more room, at every try (`a_full_disks_seat_goes_to_most_room_in_bytes_and_not_to_a_small_empty_disk`).
+All full disks chose the same successor, which cancels all its moves if it runs out (`two_full_disks_do_not_both_count_on_the_room_of_the_emptiest`).
+And it went through all disks once for each percentage: with 1,800 disks, three of them full and without a successor, one plan took 0.66 s. The planner now makes one pass, in which that took 0.10 s, and compares the bytes that are free for each move.
 
 Attacked again, for tries that feed themselves: 200 s of overwrites, of puts and deletes in turn, or of deletes alone began at most four moves, against two with no client, and no request failed.
 But a pause is counted from the start of a try. Where a try takes longer than ten reporting periods, the next follows at once for as long as some disk keeps reaching a new low. That was not staged.

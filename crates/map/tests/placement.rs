@@ -468,6 +468,48 @@ fn a_full_disk_gives_up_one_seat_at_a_time_and_only_where_it_is_behind() {
     assert_eq!(reliefs(&cluster.map), []);
 }
 
+/// The disks that are given a seat of those in `full`, when disk `n` is `percents[n - 1]` full.
+fn successors(cluster: &Cluster, full: &[DiskId], percents: &[u64]) -> Vec<DiskId> {
+    let fill_percent = (1..).map(DiskId).zip(percents.iter().copied()).collect();
+    let full = full.iter().copied().collect();
+    let obstacles = Obstacles { full, fill_percent, ..Obstacles::default() };
+    let steps = placement::plan(&cluster.map, TB, 5, &obstacles).steps.into_iter();
+    let successor = |it: placement::Step| match (it.reason, it.change) {
+        (Reason::Full, Change::StartMove { to, .. }) => Some(to),
+        _ => None,
+    };
+    steps.filter_map(successor).collect()
+}
+
+#[test]
+fn a_full_disks_seat_goes_to_most_room_in_bytes_and_not_to_a_small_empty_disk() {
+    let (mut cluster, disk) = (Cluster::even(3, 1, 1), DiskId(1));
+    let [_small, large] = [1, 16].map(|size| cluster.add_node(0, &[size])[0]);
+    cluster.change(Change::MarkBehind { disk, partition: PartitionId(0) });
+    assert_eq!(successors(&cluster, &[disk], &[99, 50, 50, 10, 50]), [large]);
+}
+
+/// A disk that runs out of room has all its moves cancelled, and they are tried again together.
+#[test]
+fn two_full_disks_do_not_both_count_on_the_room_of_the_emptiest() {
+    let (mut cluster, full) = (Cluster::new(3, 1, |_| vec![16; 2]), [DiskId(1), DiskId(2)]);
+    let roomy = [0, 0].map(|zone| cluster.add_node(zone, &[16])[0]);
+    for disk in full {
+        let partition = cluster.map.seated(disk).partitions.iter().next().expect("it has seats");
+        cluster.change(Change::MarkBehind { disk, partition });
+    }
+    assert_eq!(successors(&cluster, &full, &[99, 99, 90, 90, 90, 90, 50, 51]), roomy);
+}
+
+#[test]
+fn a_full_disks_seat_stays_in_its_zone_however_empty_the_others_are() {
+    let (mut cluster, disk) = (Cluster::even(3, 3, 1), DiskId(1));
+    let [near, _far] = [0, 1].map(|zone| cluster.add_node(zone, &[16])[0]);
+    cluster.change(Change::MarkBehind { disk, partition: PartitionId(0) });
+    assert_eq!(successors(&cluster, &[disk], &[99, 50, 50, 80, 0]), [near]);
+    assert_eq!(successors(&cluster, &[disk], &[99, 50, 50, 95, 0]), []);
+}
+
 #[test]
 fn a_move_that_can_wait_is_cancelled_when_its_disk_is_full_and_starts_only_where_there_is_room() {
     let mut cluster = Cluster::even(4, 1, 1);

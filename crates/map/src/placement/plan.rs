@@ -1,5 +1,6 @@
 //! The moves that a map calls for: to rebuild, to drain, to spread over zones and to balance.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use rand::Rng;
@@ -218,7 +219,7 @@ impl<'a> Planner<'a> {
                 .behind
                 .iter()
                 .filter(|id| !self.obstacles.tried.contains(id))
-                .find_map(|id| Some((id, self.emptiest_successor(id, from)?)));
+                .find_map(|id| Some((id, self.roomiest_successor(id, from)?)));
             if let Some((id, to)) = relief {
                 self.hand_over(id, from, to, Reason::Full);
             }
@@ -226,15 +227,19 @@ impl<'a> Planner<'a> {
     }
 
     /// The partition may be far larger than the estimate, so it goes where there really is most room.
-    fn emptiest_successor(&self, id: PartitionId, from: DiskIndex) -> Option<DiskIndex> {
-        let fills = &self.obstacles.fill_percent;
-        let fill = |disk: DiskIndex| fills.get(&self.layout.fleet.disks[disk].id).copied();
-        let levels = BTreeSet::from_iter(fills.values().copied().chain([u64::MAX]));
-        levels.into_iter().find_map(|level| {
-            let able = |to| {
-                fill(to).unwrap_or(u64::MAX) <= level && self.can_start(id, from, to, Reason::Full)
-            };
-            self.choose(beside(self.layout.row(id), from), Reason::Full, able).ok()
+    /// So may those that a disk is joining already, and each counts for an equal share of its room.
+    fn roomiest_successor(&self, id: PartitionId, from: DiskIndex) -> Option<DiskIndex> {
+        let (layout, neighbours) = (&self.layout, beside(self.layout.row(id), from));
+        let able = |&to: &DiskIndex| {
+            layout.is_active(to)
+                && neighbours.clone().all(|it| layout.domain(it) != layout.domain(to))
+                && self.fits(to, 1, REBUILD_FILL_PERCENT)
+                && self.can_start(id, from, to, Reason::Full)
+        };
+        (0..layout.fleet.disks.len()).filter(able).min_by_key(|&to| {
+            let has_reported = self.obstacles.fill_percent.contains_key(&layout.fleet.disks[to].id);
+            let share_bytes = self.room_bytes(to) / (self.joins[to] as u64 + 1);
+            (Reverse((has_reported, share_bytes)), layout.fleet.fullness(to, layout.seats(to) + 1))
         })
     }
 
@@ -348,12 +353,16 @@ impl<'a> Planner<'a> {
 
     /// Whether `disk` has room for one more move now, while it still holds all that it is giving up.
     fn has_room(&self, disk: DiskIndex) -> bool {
+        let joining_bytes = (self.joins[disk] as u64 + 1).saturating_mul(self.partition_bytes);
+        !self.obstacles.full.contains(&self.layout.fleet.disks[disk].id)
+            && joining_bytes <= self.room_bytes(disk)
+    }
+
+    /// How much moves may still add to `disk`, by its last report.
+    fn room_bytes(&self, disk: DiskIndex) -> u64 {
         let entry = self.layout.fleet.disks[disk];
         let fill_percent = self.obstacles.fill_percent.get(&entry.id).copied().unwrap_or(0);
-        let room_bytes =
-            entry.capacity_bytes / 100 * REBUILD_FILL_PERCENT.saturating_sub(fill_percent);
-        !self.obstacles.full.contains(&entry.id)
-            && (self.joins[disk] as u64 + 1).saturating_mul(self.partition_bytes) <= room_bytes
+        entry.capacity_bytes / 100 * REBUILD_FILL_PERCENT.saturating_sub(fill_percent)
     }
 
     /// Whether `disk` is no fuller than `percent` with its seats and so many `more`.
