@@ -40,7 +40,13 @@ The scene on a pinned node, one run in each row, on a machine with over three ti
 ## What is left
 
 On less than half a core such a node still serves only about half of what it did before the flood. With three loops it was 47%, and the scene asks for 50%.
-We suppose that the rest goes to the bodies of puts that are read and [then refused](overload-with-large-objects.md#cost), a thousand in that run. We have not shown that, and tried no fix for it.
+We suppose that the rest goes to the bodies of puts that are read and [then refused](overload-with-large-objects.md#cost), a thousand in that run.
+
+A model shows that this is enough to cause it: `known_issue_a_node_short_of_processors_spends_them_on_puts_that_it_then_refuses`, in `crates/cluster/src/tests/admission.rs`. It runs the real admission control in simulated time,
+and one processor takes in each body and sends each commit. A put that is still being taken in is in no queue, so far more are let in than the queue of commits then has room for.
+With 24 clients 960 puts are served. With 1,200 only 260 are, and 1,014 are refused after their bodies. The costs are chosen and not measured: over ten settings, the flood got 2 to 70% of the usual rate.
+
+No fix was tried. To count such puts from their start would let slow clients keep all others out.
 
 ## Test
 

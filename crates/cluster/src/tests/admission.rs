@@ -326,3 +326,44 @@ async fn a_crowd_on_very_slow_disks_is_refused_in_part_and_served_throughout() {
 async fn known_issue_a_crowd_times_out_on_disks_that_take_six_seconds_for_a_batch() {
     a_crowd_is_served_throughout(3000).await;
 }
+
+/// How many large puts of so many `clients` are served, and how many are refused once their bodies are in.
+/// One processor takes in each body, in pieces, and sends each commit. Nothing else takes long.
+async fn large_puts_on_one_processor(clients: u64) -> (u32, u32) {
+    let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
+    let (intake, sending) = (Duration::from_millis(8), Duration::from_millis(3));
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Commit", Fate::Costs(sending))));
+    let (judged_from, end) = (Instant::now() + RUN, Instant::now() + 3 * RUN);
+    let (value, served, wasted) = (body(0, WINDOW), Cell::new(0), Cell::new(0));
+    let put = async |name: &str| {
+        let mut put = stage.client.put(&stage.bucket, name, WINDOW as u64);
+        for piece in value.chunks(WINDOW / 2) {
+            stage.world.processor.work(intake).await;
+            put.write(value.slice_ref(piece)).await?;
+        }
+        put.commit([0; 16], Default::default()).await
+    };
+    let client = async |nth: u64| {
+        sleep(Duration::from_millis(5 * nth)).await;
+        while Instant::now() < end {
+            if stage.client.node.admit(true).await {
+                let outcome = put(&nth.to_string()).await;
+                assert!(matches!(outcome, Ok(_) | Err(Error::Overloaded)), "{outcome:?}");
+                let count = if outcome.is_ok() { &served } else { &wasted };
+                count.set(count.get() + u32::from((judged_from..end).contains(&Instant::now())));
+            }
+            sleep(Duration::from_millis(100 + nth)).await;
+        }
+    };
+    join_all((0..clients).map(client)).await;
+    (served.get(), wasted.get())
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "under half is served")]
+async fn known_issue_a_node_short_of_processors_spends_them_on_puts_that_it_then_refuses() {
+    let (usual, refused) = large_puts_on_one_processor(24).await;
+    assert!(usual > 100 && refused == 0, "a few clients get {usual} and {refused}");
+    let (served, wasted) = large_puts_on_one_processor(1200).await;
+    assert!(served >= usual / 2, "under half is served: {served} of {usual}, and {wasted} in vain");
+}

@@ -102,6 +102,21 @@ async fn conditional_deletes_that_free_less_than_their_claims_take_stop_short_of
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "an object is not deleted on full disks: Err(Full)")]
+async fn known_issue_conditional_deletes_of_tiny_objects_are_refused_on_full_disks() {
+    let stage = Stage::new().await;
+    let names = Vec::from_iter((0..200).map(long_name));
+    for name in &names {
+        stage.put(name, &body(1, 1)).await.unwrap();
+    }
+    stage.fill_to(&MEMBERS, stage.headroom_bytes()).await;
+    for name in &names {
+        let deleted = stage.client.delete_if(&stage.bucket, name, &|it| it.is_some()).await;
+        assert!(deleted.is_ok(), "an object is not deleted on full disks: {deleted:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn aborts_of_empty_uploads_stop_short_of_rounds() {
     let stage = Stage::new().await;
     let ids = stage.many_uploads(None).await;

@@ -23,6 +23,19 @@ pub enum Fate {
     Refused,
     Ignored,
     Delayed(Duration),
+    /// It takes so long on the one [`Processor`] to send.
+    Costs(Duration),
+}
+
+/// Does one piece of work at a time, in the order of arrival.
+#[derive(Default, Clone)]
+pub struct Processor(Arc<tokio::sync::Mutex<()>>);
+
+impl Processor {
+    pub async fn work(&self, duration: Duration) {
+        let _turn = self.0.lock().await;
+        sleep(duration).await;
+    }
 }
 
 /// A call that was answered.
@@ -38,6 +51,7 @@ pub struct World {
     pub nodes: Mutex<Vec<Weak<Node>>>,
     /// Each applies to the calls to a node whose description starts so.
     pub obstacles: Mutex<Vec<(NodeId, &'static str, Fate)>>,
+    pub processor: Processor,
     pub log: Arc<Mutex<Vec<Exchange>>>,
     pub registry: Mutex<registry::State>,
     pub registry_down: AtomicBool,
@@ -52,6 +66,7 @@ impl World {
             draws: Mutex::default(),
             nodes: Mutex::default(),
             obstacles: Mutex::default(),
+            processor: Processor::default(),
             log: Arc::default(),
             registry: Mutex::default(),
             registry_down: AtomicBool::new(false),
@@ -93,15 +108,19 @@ impl Transport for World {
     ) -> BoxFuture<'static, Result<Frame, Unreachable>> {
         let request = frame.describe_request().unwrap();
         let applies = |(node, what, _): &&(_, &str, _)| *node == to && request.starts_with(what);
-        let delay = match self.obstacles.lock().iter().find(applies) {
+        let (work, delay) = match self.obstacles.lock().iter().find(applies) {
             Some((_, _, Fate::Refused)) => return Box::pin(async { Err(Unreachable) }),
             Some((_, _, Fate::Ignored)) => return Box::pin(std::future::pending()),
-            Some((_, _, Fate::Delayed(delay))) => *delay,
-            None => HOP,
+            Some((_, _, Fate::Delayed(delay))) => (None, *delay),
+            Some((_, _, Fate::Costs(work))) => (Some((self.processor.clone(), *work)), HOP),
+            None => (None, HOP),
         };
         let (node, log) =
             (self.nodes.lock()[to.0 as usize - 1].upgrade().unwrap(), self.log.clone());
         let served = tokio::spawn(async move {
+            if let Some((processor, work)) = work {
+                processor.work(work).await;
+            }
             sleep(delay).await;
             let answer = node.serve(crate::Call::decode(frame).unwrap()).await;
             let answer_bytes = answer.payload.iter().map(Bytes::len).sum();

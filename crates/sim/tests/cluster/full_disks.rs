@@ -528,3 +528,31 @@ fn deletes_of_absent_keys_leave_full_disks_the_room_to_get_their_votes_back() {
         Ok(())
     });
 }
+
+/// The flood must fill the headroom between two seals.
+fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(count: usize) {
+    let seldom_sealed = |layout: &mut Layout| layout.upkeep.seal_every = ms(20_000);
+    holds_with(seldom_sealed, async move |stage| {
+        fill(&stage, C, 4 * stage.layout.config.window_bytes).await;
+        for name in (0..count).map(|number| format!("{number:k<200}")) {
+            stage.client(WRITER).delete(&name).await.expect("A and B have ample room");
+        }
+        stage.restart(C);
+        sleep(ms(10_000)).await;
+        stage.machine(A).crash(Crash::Power);
+        let get = stage.client(READER).get(KEY).await;
+        assert!(get.is_ok(), "only one node is away, and a get gives {get:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_full_disk_gets_its_vote_back_after_a_few_deletes_of_absent_keys() {
+    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(3);
+}
+
+#[test]
+#[should_panic(expected = "all say: only one node is away, and a get gives Err(Unavailable)")]
+fn known_issue_a_full_disk_gets_no_vote_back_after_many_deletes_of_absent_keys() {
+    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150);
+}
