@@ -2,12 +2,19 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose,
 };
+use tokio_rustls::rustls::client::WebPkiServerVerifier;
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
+use tokio_rustls::rustls::{CertificateError, Error, RootCertStore};
 
 use crate::config::Config;
 use crate::secrets;
@@ -17,7 +24,10 @@ pub const CERTIFICATE_FILE: &str = "authority.pem";
 /// What signs the nodes' certificates. No node needs it.
 const KEY_FILE: &str = "authority.key";
 
-pub struct Authority(Issuer<'static, KeyPair>);
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+    verifier: Arc<WebPkiServerVerifier>,
+}
 
 impl Authority {
     /// The one whose key is in `private` and whose certificate is in `public`, made if need be.
@@ -34,21 +44,45 @@ impl Authority {
         }
         let key = KeyPair::from_pem(&secrets::read_private(&key_file)?)
             .with_context(|| format!("cannot understand {}", key_file.display()))?;
-        Ok(Self(Issuer::new(params, key)))
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(cairn_bench::authorities(Some(&certificate_file)));
+        let verifier =
+            WebPkiServerVerifier::builder_with_provider(roots.into(), default_provider().into())
+                .build()
+                .with_context(|| format!("cannot understand {}", certificate_file.display()))?;
+        Ok(Self { issuer: Issuer::new(params, key), verifier })
     }
 
-    /// Writes the certificate and the key that a node's configuration names, unless they exist.
+    /// Writes the certificate and the key that a node's configuration names, if there are none or the
+    /// node has moved. One that somebody else has signed is left alone.
     pub fn certify(&self, node: &Config) -> Result<()> {
-        let Some(tls) = node.tls.as_ref().filter(|tls| !tls.certificate_file.exists()) else {
-            return Ok(());
-        };
+        let Some(tls) = &node.tls else { return Ok(()) };
         let host = tls.host.clone().unwrap_or_else(|| node.listen.s3.ip().to_string());
+        if tls.certificate_file.exists()
+            && !self.has_signed_for_another(&tls.certificate_file, &host)
+        {
+            return Ok(());
+        }
         let mut params = CertificateParams::new([host.clone()])?;
         params.distinguished_name.push(DnType::CommonName, host);
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
         let key = KeyPair::generate()?;
         secrets::write_private(&tls.key_file, key.serialize_pem())?;
-        Ok(fs::write(&tls.certificate_file, params.signed_by(&key, &self.0)?.pem())?)
+        Ok(fs::write(&tls.certificate_file, params.signed_by(&key, &self.issuer)?.pem())?)
+    }
+
+    /// Whether the certificate in `file` is this authority's, and is not for `host`.
+    fn has_signed_for_another(&self, file: &Path, host: &str) -> bool {
+        use CertificateError::{NotValidForName, NotValidForNameContext};
+        let (Ok(certificate), Ok(host)) = (CertificateDer::from_pem_file(file), host.try_into())
+        else {
+            return false;
+        };
+        // The name is looked at only once the signature has passed.
+        matches!(
+            self.verifier.verify_server_cert(&certificate, &[], &host, &[], UnixTime::now()),
+            Err(Error::InvalidCertificate(NotValidForName | NotValidForNameContext { .. }))
+        )
     }
 }

@@ -52,8 +52,14 @@ impl Cluster {
 
     /// Runs `cairn setup` for `nodes` nodes of two disks, and starts none.
     pub fn set_up(etcd: &EtcdCluster, nodes: usize) -> Self {
+        Self::set_up_with(etcd, nodes, &[])
+    }
+
+    /// The same, with further `options`.
+    pub fn set_up_with(etcd: &EtcdCluster, nodes: usize, options: &[&str]) -> Self {
         let mut cluster = Self::empty();
-        cluster.extend(etcd, nodes);
+        cluster.list_hosts(nodes);
+        cluster.run_setup(etcd, options);
         cluster
     }
 
@@ -80,14 +86,20 @@ impl Cluster {
 
     /// Runs `cairn setup` again, with as many hosts as `nodes`.
     pub fn extend(&mut self, etcd: &EtcdCluster, nodes: usize) {
-        let hosts = self.folder().join("hosts");
-        fs::write(
-            &hosts,
-            (0..nodes).map(|node| format!("127.0.0.{}\n", 11 + node)).collect::<String>(),
-        )
-        .unwrap();
+        self.list_hosts(nodes);
+        self.run_setup(etcd, &[]);
+    }
+
+    fn list_hosts(&self, nodes: usize) {
+        let hosts = String::from_iter((0..nodes).map(|node| format!("127.0.0.{}\n", 11 + node)));
+        fs::write(self.folder().join("hosts"), hosts).unwrap();
+    }
+
+    /// Runs `cairn setup` on the file `hosts` in the folder.
+    pub fn run_setup(&mut self, etcd: &EtcdCluster, options: &[&str]) {
         let mut command = cairn();
-        command.arg("setup").arg(hosts).arg("--out").arg(self.folder());
+        command.arg("setup").arg(self.folder().join("hosts")).arg("--out").arg(self.folder());
+        command.args(options);
         command.args([
             "--etcd",
             &etcd.endpoints().join(","),

@@ -48,6 +48,14 @@ pub(super) enum Item {
     Prefix(Key),
 }
 
+/// How a round ended.
+enum Round {
+    /// All keys below this one have been dealt with.
+    Reached(Key),
+    /// The `witness` of a common prefix was stale, so what its disk skipped has yet to be seen.
+    Misled { prefix: Key, witness: Key },
+}
+
 impl Scope {
     /// The keys of `kind` that `query` asks for. `resume` gives the least key that follows a name.
     pub fn of(
@@ -195,9 +203,23 @@ impl Coordinator {
             if quorum_scan.is_in_doubt(&scope.anchor) && !scope.possibly_stale {
                 return Err(Error::PossiblyStale);
             }
-            scope.range.start = self.resolve(&scope, &quorum_scan, &mut items, limit).await?;
-            // A round that falls short has met tombstones, and there may be many.
-            batch = (batch * 2).min(MAX_BATCH);
+            match self.resolve(&scope, quorum_scan, &mut items, limit).await? {
+                Round::Reached(start) => {
+                    scope.range.start = start;
+                    // A round that falls short has met tombstones, and there may be many.
+                    batch = (batch * 2).min(MAX_BATCH);
+                }
+                Round::Misled { prefix, witness } => {
+                    share.resize(0);
+                    scope.range.start = key::beyond(&prefix);
+                    // Unfolded, as the stale disk would give one key a round.
+                    let range = key::successor(&witness)..scope.range.start.clone();
+                    let rest =
+                        Scope { range, folding: None, anchor: scope.anchor.clone(), ..scope };
+                    let first = Box::pin(self.enumerate(rest, 1)).await?;
+                    items.extend(first.first().map(|_| Item::Prefix(prefix)));
+                }
+            }
         }
         Ok(items)
     }
@@ -219,17 +241,17 @@ impl Coordinator {
         }
     }
 
-    /// Adds what `quorum_scan` shows to `items`, and says where the next round starts.
+    /// Adds what `quorum_scan` shows to `items`.
     ///
     /// A disk skips the rest of a common prefix after its first object there. So of each prefix
     /// only the keys up to the first object on any disk, its *witness*, are fully scanned.
     async fn resolve(
         self: &Arc<Self>,
         scope: &Scope,
-        quorum_scan: &QuorumScan,
+        quorum_scan: QuorumScan,
         items: &mut Vec<Item>,
         limit: usize,
-    ) -> Result<Key, Error> {
+    ) -> Result<Round, Error> {
         let mut candidates = Vec::new();
         let mut surveyed_from = scope.range.start.clone();
         for (key, seen_alive) in quorum_scan.sightings() {
@@ -261,11 +283,13 @@ impl Coordinator {
                     items.push(Item::Prefix(key.slice_ref(prefix)));
                 }
                 (Some(info), None) => items.push(Item::Entry(key, info)),
-                // The witness was stale, so what its disk skipped must be looked at after all.
-                (None, _) if is_witness => return Ok(key::successor(&key)),
+                (None, Some(prefix)) if is_witness => {
+                    return Ok(Round::Misled { prefix: key.slice_ref(prefix), witness: key });
+                }
                 (None, _) => {}
             }
         }
-        Ok(quorum_scan.horizon().unwrap_or_else(|| scope.range.end.clone()).max(shown_to))
+        let horizon = quorum_scan.horizon().unwrap_or_else(|| scope.range.end.clone());
+        Ok(Round::Reached(horizon.max(shown_to)))
     }
 }

@@ -1,0 +1,53 @@
+//! Listings with a delimiter, while a disk still has objects that were deleted without it.
+
+use cairn_cluster::ListQuery;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::ms;
+
+use crate::stage::*;
+
+const SCANS: &str = "pages asked of the stale disk";
+const DELETED: u64 = 200;
+
+/// C misses the deletes of a folder's objects, but for those that are `kept`. Then the top is listed.
+async fn list_beside_a_stale_disk(stage: Stage, kept: &[&str], folders: &[&str]) -> Played {
+    let writer = stage.client(WRITER);
+    let deleted = Vec::from_iter((0..DELETED).map(|number| format!("b/{number:03}")));
+    for name in deleted.iter().map(String::as_str).chain(["a/0", "c/0"]).chain(kept.to_vec()) {
+        writer.put(name, 10).await.expect("nothing is amiss");
+    }
+    sleep(ms(100)).await;
+    let _rounds = stage.hold_rounds(C);
+    let missed = stage.cut(WRITER, [C]);
+    for name in &deleted {
+        writer.delete(name).await.expect("two members are enough");
+    }
+    drop(missed);
+    let _watch = stage.network.hold(|it| {
+        if it.from == READER && it.to == C && (it.text)().starts_with("Scan") {
+            trace::count(SCANS);
+        }
+        false
+    });
+    let (prefix, delimiter) = (String::new(), Some("/".into()));
+    let query = ListQuery { prefix, after: None, delimiter, possibly_stale: false, limit: 100 };
+    let listing = stage.client(READER).list(query).await.expect("all are up");
+    assert_eq!(listing.prefixes, folders);
+    assert_eq!(listing.entries.len(), 1);
+    let rounds = trace::counted(SCANS);
+    assert!((2..DELETED / 10).contains(&rounds), "{rounds} rounds for {DELETED} stale keys");
+    Ok(())
+}
+
+#[test]
+fn a_folder_that_only_a_stale_disk_has_does_not_take_a_round_for_each_key() {
+    holds(async |stage| list_beside_a_stale_disk(stage, &[], &["a/", "c/"]).await);
+}
+
+#[test]
+fn a_folder_is_listed_once_if_its_objects_follow_stale_ones() {
+    holds(async |stage| {
+        list_beside_a_stale_disk(stage, &["b/y", "b/z/0"], &["a/", "b/", "c/"]).await
+    });
+}

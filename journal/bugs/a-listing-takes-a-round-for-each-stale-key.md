@@ -1,0 +1,13 @@
+# After a node returns, a listing with a delimiter is silent for minutes
+
+Kind: hang or crash. Status: fixed. Found by: a tester.
+
+**How it showed.** A folder of 250,000 objects was deleted while one node was down. Once that node was back, a listing of the parent through another node took 97 s, against 2 s before. The answer was right.
+
+**Cause.** A disk skips the rest of a common prefix after its first object there. If that object turned out to be deleted, the listing began a new round just after it, in which the stale disk again gave one key. The other disks sent twice as many tombstones each time.
+
+**Fix.** The rest of that prefix is scanned without skipping, until one object is found (`Round::Misled`, in `coordinator/list.rs`).
+
+**Tests.** In `crates/sim/tests/cluster/listings.rs`. Without the fix, 200 stale keys take 201 rounds; they must take fewer than 20.
+
+**Cost.** A prefix whose first object is stale takes a round more. Each stale key is still read and repaired singly, 16 at a time, as in a listing with no delimiter. So the first such listing still takes longer the more the disk has missed.
