@@ -6,8 +6,9 @@ Kind: hang or crash. Status: fixed. Found by: a tester.
 
 **Cause.** A disk skips the rest of a common prefix after its first object there. If that object turned out to be deleted, the listing began a new round just after it, in which the stale disk again gave one key. The other disks sent twice as many tombstones each time.
 
-**Fix.** The rest of that prefix is scanned without skipping, until one object is found (`Round::Misled`, in `coordinator/list.rs`).
+**Fix.** In the round after a stale object no disk skips, and the coordinator folds the keys itself (`Round`, in `coordinator/list.rs`).
+The first fix did that only to the end of the one prefix. A second tester then deleted 200,000 folders of one object each, which took 70 s.
 
 **Tests.** In `crates/sim/tests/cluster/listings.rs`. Without the fix, 200 stale keys take 201 rounds; they must take fewer than 20.
 
-**Cost.** A prefix whose first object is stale takes a round more. Each stale key is still read and repaired singly, 16 at a time, as in a listing with no delimiter. So the first such listing still takes longer the more the disk has missed.
+**Cost.** The round after a stale object may fetch keys that it does not need. Each stale key is still read and repaired singly, 16 at a time, as in a listing with no delimiter. So the first such listing still takes longer the more the disk has missed.

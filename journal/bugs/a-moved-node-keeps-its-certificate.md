@@ -7,6 +7,7 @@ Kind: hang or crash. Status: fixed. Found by: a tester.
 **Cause.** `setup` left any certificate that existed, and the guide did not say to run it. `cluster.json` names the authority's certificate by its full path, and a file that was missing was taken for an empty list.
 
 **Fix.** `setup` replaces a certificate that its own authority has signed for another host, and the guide has that step. It leaves one that anybody else has signed. A command that cannot read the authority's file says so, and which entry to change.
+A second tester found that the first fix gave a node that listens on `0.0.0.0` a certificate for that; it now gets one for the address that it advertises. And `setup` used to make a new authority, over the old key, if only `authority.pem` was missing.
 
 **Tests.** In `crates/cairn/tests/operation/certificates.rs`.
 

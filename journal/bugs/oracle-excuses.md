@@ -99,7 +99,7 @@ If a write has been on no two members at once, only requests that began before t
 
 `cluster` seed 118358124911736, at 88f7cec. An old image was put under a running store, which in the end wrote over it. For a moment in between the drive did not open, so `was_slipped_under_the_node` missed that a fault had brought the entry.
 
-It now looks back past states that the store's own writes left damaged, provided that the medium then opens as the disk that the fault brought. `a_medium_that_is_slipped_under_a_running_node_may_not_open_for_a_while` fails under the old rule.
+It now looks back past states that the store's own writes left damaged, provided that the medium then opens as the disk that the fault brought, and that the store does not have the entry itself. A second reader showed that the last condition is needed. `a_medium_that_is_slipped_under_a_running_node_may_not_open_for_a_while` fails under the old rule.
 
 ## A false report: a wrecked drive that rotted again
 

@@ -163,7 +163,7 @@ impl Node {
             authority: authority.to_string(),
             host: authority.host().trim_matches(['[', ']']).to_owned(),
             port: authority.port_u16().unwrap_or(if tls { 443 } else { 80 }),
-            tls: tls.then(|| trust::connector(authority_file)),
+            tls: tls.then(|| trust::connector(authority_file)).transpose()?,
         })
     }
 }

@@ -37,15 +37,17 @@ impl Authority {
         params.distinguished_name.push(DnType::CommonName, "A Cairn cluster's own authority");
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        if !certificate_file.exists() {
-            let key = KeyPair::generate()?;
-            secrets::write_private(&key_file, key.serialize_pem())?;
-            fs::write(&certificate_file, params.self_signed(&key)?.pem())?;
+        if !certificate_file.exists() && !key_file.exists() {
+            secrets::write_private(&key_file, KeyPair::generate()?.serialize_pem())?;
         }
         let key = KeyPair::from_pem(&secrets::read_private(&key_file)?)
             .with_context(|| format!("cannot understand {}", key_file.display()))?;
+        // One that is made again from the same key vouches for all that the first did.
+        if !certificate_file.exists() {
+            fs::write(&certificate_file, params.self_signed(&key)?.pem())?;
+        }
         let mut roots = RootCertStore::empty();
-        roots.add_parsable_certificates(cairn_bench::authorities(Some(&certificate_file)));
+        roots.add_parsable_certificates(cairn_bench::authorities(Some(&certificate_file))?);
         let verifier =
             WebPkiServerVerifier::builder_with_provider(roots.into(), default_provider().into())
                 .build()
@@ -57,7 +59,9 @@ impl Authority {
     /// node has moved. One that somebody else has signed is left alone.
     pub fn certify(&self, node: &Config) -> Result<()> {
         let Some(tls) = &node.tls else { return Ok(()) };
-        let host = tls.host.clone().unwrap_or_else(|| node.listen.s3.ip().to_string());
+        let ip = Some(node.listen.s3.ip()).filter(|it| !it.is_unspecified());
+        let ip = ip.unwrap_or(node.listen.advertised().ip());
+        let host = tls.host.clone().unwrap_or_else(|| ip.to_string());
         if tls.certificate_file.exists()
             && !self.has_signed_for_another(&tls.certificate_file, &host)
         {

@@ -1,9 +1,8 @@
 //! `cluster.json`: all that a tool needs to know to use a cluster, and to break it.
 
-use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use cairn_map::AccessKey;
 use serde::{Deserialize, Serialize};
 
@@ -84,17 +83,7 @@ impl Manifest {
 
     /// Reads the file at `path`, or the one in that folder.
     pub fn load(path: &Path) -> Result<Self> {
-        let file = if path.is_dir() { path.join(Self::FILE) } else { path.into() };
-        let manifest: Self = secrets::read_private_json(&file)?;
-        if let Some(authority) = &manifest.authority_file {
-            File::open(authority).with_context(|| {
-                let (authority, file) = (authority.display(), file.display());
-                format!(
-                    "cannot read {authority}; if it has moved, change `authority_file` in {file}"
-                )
-            })?;
-        }
-        Ok(manifest)
+        secrets::read_private_json(&if path.is_dir() { path.join(Self::FILE) } else { path.into() })
     }
 
     pub(crate) fn save(&self, folder: &Path) -> Result<()> {

@@ -47,7 +47,7 @@ impl AdminClient {
 
     /// The text at a path that needs no token, or why it was refused.
     pub fn text(&self, path: &str) -> Result<String> {
-        self.read(self.agent(QUESTION_TIMEOUT).get(format!("{}{path}", self.url)).call())
+        self.read(self.agent(QUESTION_TIMEOUT)?.get(format!("{}{path}", self.url)).call())
     }
 
     /// The cluster, as this node sees it.
@@ -60,25 +60,25 @@ impl AdminClient {
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        let request = self.agent(QUESTION_TIMEOUT).get(format!("{}{path}", self.url));
+        let request = self.agent(QUESTION_TIMEOUT)?.get(format!("{}{path}", self.url));
         self.parse(request.header("authorization", &self.authorization).call())
     }
 
     pub(crate) fn locate(&self, name: &ObjectName) -> Result<Location> {
-        let request = self.agent(QUESTION_TIMEOUT).get(format!("{}{LOCATE_PATH}", self.url));
+        let request = self.agent(QUESTION_TIMEOUT)?.get(format!("{}{LOCATE_PATH}", self.url));
         let request = request.query("bucket", &name.bucket).query("key", &name.key);
         self.parse(request.header("authorization", &self.authorization).call())
     }
 
     pub(crate) fn report(&self, verification: &Verification) -> Result<()> {
-        let request = self.agent(CONNECT_TIMEOUT).post(format!("{}{VERIFY_PATH}", self.url));
+        let request = self.agent(CONNECT_TIMEOUT)?.post(format!("{}{VERIFY_PATH}", self.url));
         self.read(request.header("authorization", &self.authorization).send_json(verification))
             .map(drop)
     }
 
     /// Has the node carry out `command`.
     pub fn execute(&self, command: &Command) -> Result<Done> {
-        let request = self.agent(COMMAND_TIMEOUT).post(format!("{}{COMMANDS_PATH}", self.url));
+        let request = self.agent(COMMAND_TIMEOUT)?.post(format!("{}{COMMANDS_PATH}", self.url));
         self.parse(request.header("authorization", &self.authorization).send_json(command))
     }
 
@@ -100,22 +100,22 @@ impl AdminClient {
         Ok(text)
     }
 
-    fn agent(&self, timeout: Duration) -> Agent {
+    fn agent(&self, timeout: Duration) -> Result<Agent> {
         // A proxy from the environment would be shown the token.
         let mut config =
             Agent::config_builder().proxy(None).max_redirects(0).http_status_as_error(false);
         if self.url.starts_with("https:") {
-            let trusted = cairn_bench::authorities(self.authority_file.as_deref());
+            let trusted = cairn_bench::authorities(self.authority_file.as_deref())?;
             let roots = trusted.iter().map(|root| Certificate::from_der(root).to_owned());
             let tls = TlsConfig::builder()
                 .root_certs(RootCerts::from(roots))
                 .unversioned_rustls_crypto_provider(Arc::new(default_provider()));
             config = config.tls_config(tls.build());
         }
-        config
+        Ok(config
             .timeout_connect(Some(CONNECT_TIMEOUT))
             .timeout_global(Some(timeout))
             .build()
-            .new_agent()
+            .new_agent())
     }
 }

@@ -43,3 +43,20 @@ fn a_folder_that_has_moved_says_which_file_it_misses() {
     assert!(complaint.contains("nodes/authority.pem"), "{complaint}");
     assert!(complaint.contains("`authority_file`"), "{complaint}");
 }
+
+#[test]
+fn setup_keeps_the_authority_and_the_certificate_of_a_node_that_listens_on_every_address() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up_with(&etcd, 3, &["--tls"]);
+    let kept = ["authority.key", "nodes/n2.tls.pem"].map(|it| cluster.folder().join(it));
+    let read = || kept.each_ref().map(|it| fs::read(it).unwrap());
+    let before = read();
+    replace_in(&cluster.config_path(1), "s3 = \"127.0.0.12", "s3 = \"0.0.0.0");
+    fs::remove_file(cluster.folder().join("nodes/authority.pem")).unwrap();
+    cluster.run_setup(&etcd, &["--tls"]);
+    assert!(cluster.manifest.nodes[1].s3.contains("0.0.0.0"));
+    assert!(read() == before);
+
+    cluster.spawn(0, &["--format"]);
+    cluster.wait_for_complaint(0, READY_PATH, "`cluster.first_nodes`");
+}

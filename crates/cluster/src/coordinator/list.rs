@@ -3,6 +3,7 @@
 //! Each key that is shown or left out has been resolved as a get would resolve it, at some moment
 //! during the call. The listing as a whole is not a snapshot.
 
+use std::future::ready;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use cairn_map::{Bucket, REPLICAS};
 use cairn_store::Key;
 use futures::StreamExt;
+use parking_lot::Mutex;
 
 use super::attempts::{Access, Attempts};
 use super::get::undisputed;
@@ -48,12 +50,10 @@ pub(super) enum Item {
     Prefix(Key),
 }
 
-/// How a round ended.
-enum Round {
-    /// All keys below this one have been dealt with.
-    Reached(Key),
-    /// The `witness` of a common prefix was stale, so what its disk skipped has yet to be seen.
-    Misled { prefix: Key, witness: Key },
+/// Where the next round starts, and whether the disks may skip the rest of each common prefix in it.
+struct Round {
+    start: Key,
+    folds: bool,
 }
 
 impl Scope {
@@ -196,30 +196,17 @@ impl Coordinator {
         limit: usize,
     ) -> Result<Vec<Item>, Error> {
         let (mut items, mut batch) = (Vec::new(), limit.min(MAX_BATCH));
-        let mut share = self.long_rounds.share();
+        let (mut share, mut folds) = (self.long_rounds.share(), true);
         while items.len() < limit && !scope.range.is_empty() {
             batch = self.afford(&scope, batch, own_batch(limit), &mut share);
-            let quorum_scan = self.quorum_scan(&scope, batch).await?;
+            let quorum_scan = self.quorum_scan(&scope, batch, folds).await?;
             if quorum_scan.is_in_doubt(&scope.anchor) && !scope.possibly_stale {
                 return Err(Error::PossiblyStale);
             }
-            match self.resolve(&scope, quorum_scan, &mut items, limit).await? {
-                Round::Reached(start) => {
-                    scope.range.start = start;
-                    // A round that falls short has met tombstones, and there may be many.
-                    batch = (batch * 2).min(MAX_BATCH);
-                }
-                Round::Misled { prefix, witness } => {
-                    share.resize(0);
-                    scope.range.start = key::beyond(&prefix);
-                    // Unfolded, as the stale disk would give one key a round.
-                    let range = key::successor(&witness)..scope.range.start.clone();
-                    let rest =
-                        Scope { range, folding: None, anchor: scope.anchor.clone(), ..scope };
-                    let first = Box::pin(self.enumerate(rest, 1)).await?;
-                    items.extend(first.first().map(|_| Item::Prefix(prefix)));
-                }
-            }
+            let next = self.resolve(&scope, &quorum_scan, folds, &mut items, limit).await?;
+            (scope.range.start, folds) = (next.start, next.folds);
+            // A round that falls short has met tombstones, and there may be many.
+            batch = (batch * 2).min(MAX_BATCH);
         }
         Ok(items)
     }
@@ -228,11 +215,13 @@ impl Coordinator {
         self: &Arc<Self>,
         scope: &Scope,
         limit: usize,
+        folds: bool,
     ) -> Result<QuorumScan, Error> {
         let mut attempts = Attempts::new(self, self.node.config.quorum_timeout);
         loop {
             attempts.route(&scope.anchor, Access::Read).await?;
-            let scan = Scan { range: scope.range.clone(), limit, folding: scope.folding.clone() };
+            let folding = scope.folding.clone().filter(|_| folds);
+            let scan = Scan { range: scope.range.clone(), limit, folding };
             let group = scope.grouped.then_some(&scope.anchor[..]);
             match QuorumScan::take(&self.node, group, scan, attempts.retries.deadline).await {
                 Ok(quorum_scan) => return Ok(quorum_scan),
@@ -241,14 +230,15 @@ impl Coordinator {
         }
     }
 
-    /// Adds what `quorum_scan` shows to `items`.
+    /// Adds what `quorum_scan` shows to `items`, and gives the next round.
     ///
-    /// A disk skips the rest of a common prefix after its first object there. So of each prefix
-    /// only the keys up to the first object on any disk, its *witness*, are fully scanned.
+    /// A disk that `folds` skips the rest of a common prefix after its first object there. So of each
+    /// prefix only the keys up to the first object on any disk, its *witness*, are fully scanned.
     async fn resolve(
         self: &Arc<Self>,
         scope: &Scope,
-        quorum_scan: QuorumScan,
+        quorum_scan: &QuorumScan,
+        folds: bool,
         items: &mut Vec<Item>,
         limit: usize,
     ) -> Result<Round, Error> {
@@ -256,40 +246,46 @@ impl Coordinator {
         let mut surveyed_from = scope.range.start.clone();
         for (key, seen_alive) in quorum_scan.sightings() {
             if key >= surveyed_from {
-                let witnessed = scope.common_prefix(&key).filter(|_| seen_alive).map(key::beyond);
+                let witnessed =
+                    scope.common_prefix(&key).filter(|_| folds && seen_alive).map(key::beyond);
                 let is_witness = witnessed.is_some();
                 surveyed_from = witnessed.unwrap_or(surveyed_from);
                 candidates.push((quorum_scan.settle(self, &key), key, is_witness));
             }
         }
+        let shown_to = Mutex::new(scope.range.start.clone());
+        let is_shown = |key: &Key| *key < *shown_to.lock();
         let mut resolved = futures::stream::iter(candidates)
+            .filter(|(_, key, _)| ready(!is_shown(key)))
             .map(|(settled, key, is_witness)| async move {
                 let info = match settled {
-                    Some(holding) => undisputed(&holding, scope.possibly_stale)?,
-                    None => Box::pin(self.stat(&key, scope.possibly_stale)).await?,
+                    Some(holding) => undisputed(&holding, scope.possibly_stale),
+                    None => Box::pin(self.stat(&key, scope.possibly_stale)).await,
                 };
-                Ok::<_, Error>((key, info, is_witness))
+                (key, info, is_witness)
             })
             .buffered(DISPUTES_AT_ONCE);
-        let mut shown_to = scope.range.start.clone();
         while items.len() < limit
-            && let Some(resolution) = resolved.next().await
+            && let Some((key, info, is_witness)) = resolved.next().await
         {
-            let (key, info, is_witness) = resolution?;
-            match (info, scope.common_prefix(&key)) {
-                _ if key < shown_to => {}
+            if is_shown(&key) {
+                continue;
+            }
+            match (info?, scope.common_prefix(&key)) {
                 (Some(_), Some(prefix)) => {
-                    shown_to = key::beyond(prefix);
+                    *shown_to.lock() = key::beyond(prefix);
                     items.push(Item::Prefix(key.slice_ref(prefix)));
                 }
                 (Some(info), None) => items.push(Item::Entry(key, info)),
-                (None, Some(prefix)) if is_witness => {
-                    return Ok(Round::Misled { prefix: key.slice_ref(prefix), witness: key });
+                // The witness was stale, so what its disk skipped must be looked at after all. More may
+                // be stale, and each would take a round if the disk went on skipping.
+                (None, _) if is_witness => {
+                    return Ok(Round { start: key::successor(&key), folds: false });
                 }
                 (None, _) => {}
             }
         }
         let horizon = quorum_scan.horizon().unwrap_or_else(|| scope.range.end.clone());
-        Ok(Round::Reached(horizon.max(shown_to)))
+        Ok(Round { start: horizon.max(shown_to.lock().clone()), folds: true })
     }
 }

@@ -10,10 +10,19 @@ use crate::stage::*;
 const SCANS: &str = "pages asked of the stale disk";
 const DELETED: u64 = 200;
 
-/// C misses the deletes of a folder's objects, but for those that are `kept`. Then the top is listed.
-async fn list_beside_a_stale_disk(stage: Stage, kept: &[&str], folders: &[&str]) -> Played {
+fn in_one_folder(number: u64) -> String {
+    format!("b/{number:03}")
+}
+
+/// C misses the deletes of the objects that `name` gives, and others are `kept`. Then the top is listed.
+async fn list_beside_a_stale_disk(
+    stage: Stage,
+    name: fn(u64) -> String,
+    kept: &[&str],
+    folders: &[&str],
+) -> Played {
     let writer = stage.client(WRITER);
-    let deleted = Vec::from_iter((0..DELETED).map(|number| format!("b/{number:03}")));
+    let deleted = Vec::from_iter((0..DELETED).map(name));
     for name in deleted.iter().map(String::as_str).chain(["a/0", "c/0"]).chain(kept.to_vec()) {
         writer.put(name, 10).await.expect("nothing is amiss");
     }
@@ -42,12 +51,20 @@ async fn list_beside_a_stale_disk(stage: Stage, kept: &[&str], folders: &[&str])
 
 #[test]
 fn a_folder_that_only_a_stale_disk_has_does_not_take_a_round_for_each_key() {
-    holds(async |stage| list_beside_a_stale_disk(stage, &[], &["a/", "c/"]).await);
+    holds(async |stage| list_beside_a_stale_disk(stage, in_one_folder, &[], &["a/", "c/"]).await);
 }
 
 #[test]
 fn a_folder_is_listed_once_if_its_objects_follow_stale_ones() {
     holds(async |stage| {
-        list_beside_a_stale_disk(stage, &["b/y", "b/z/0"], &["a/", "b/", "c/"]).await
+        list_beside_a_stale_disk(stage, in_one_folder, &["b/y", "b/z/0"], &["a/", "b/", "c/"]).await
+    });
+}
+
+#[test]
+fn nor_do_many_stale_folders_take_a_round_each() {
+    holds(async |stage| {
+        let name = |number| format!("b{number:03}/0");
+        list_beside_a_stale_disk(stage, name, &["b100/1", "b100/2"], &["a/", "b100/", "c/"]).await
     });
 }
