@@ -24,9 +24,8 @@ Kind: wrong answer. Status: fixed. Found by: a tester of real clients.
 
 The guard reads all XML once before `s3s` does (`s3/src/guard/xml.rs`). The others are mended where they arose.
 
-Two things are left as they were. A copy without `REPLACE` keeps its source's metadata and tags whatever it sends, which is what its directive means in S3.
-And an object does not remember the checksums of more than 16 parts, so a repeated completion is not held to those.
-It writes nothing, and succeeds only if the object was made of the listed parts.
+One thing is left as it was. A copy without `REPLACE` keeps its source's metadata and tags whatever it sends, which is what its directive means in S3.
+A repeated completion [still had unchecked claims](a-repeated-completion-has-unchecked-claims.md).
 
 A second tester tried hostile XML, line breaks in overrides and forms, and altered links, and [found four more](elements-under-the-root-are-skipped.md).
 

@@ -30,10 +30,15 @@ impl Layout {
     /// Of parts with these sizes, and with a checksum each or none.
     pub fn new(mut sizes: Vec<u64>, mut checksums: Vec<Checksum>) -> Self {
         let alike = sizes.windows(2).take_while(|pair| pair[0] == pair[1]).count();
-        if checksums.len() > MAX_CHECKSUMS {
+        if !Self::keeps(&checksums) {
             checksums.clear();
         }
         Self { last_sizes: sizes.split_off(alike), checksums }
+    }
+
+    /// Whether it would remember a checksum of each part.
+    pub fn keeps(checksums: &[Checksum]) -> bool {
+        (1..=MAX_CHECKSUMS).contains(&checksums.len())
     }
 
     /// The parts in order, given how many the object's ETag says that there are.

@@ -119,6 +119,33 @@ class Uploads(BucketTest):
             self.assert_fails("NoSuchUpload", complete, **lie)
         self.assertEqual(complete(), first)
 
+    def repeatable(self, count, **scheme):
+        """Completes an upload whose parts have checksums. Gives what repeats that, with one for its last part."""
+        upload, parts = self.at("key"), []
+        upload["UploadId"] = self.s3.create_multipart_upload(**upload, **scheme)["UploadId"]
+        for number in range(1, count + 1):
+            body = b"body" if number == count else bytes(5 << 20)
+            tag = self.s3.upload_part(**upload, PartNumber=number, Body=body)["ETag"]
+            parts.append({"PartNumber": number, "ETag": tag, "ChecksumCRC32": crc32(body)})
+
+        def complete(last=crc32(b"body"), **claims):
+            listed = {"Parts": [*parts[:-1], {**parts[-1], "ChecksumCRC32": last}]}
+            return self.s3.complete_multipart_upload(**upload, MultipartUpload=listed, **claims)["ETag"]
+
+        self.assertEqual(complete(), complete())
+        return complete
+
+    def test_a_repeated_completion_is_held_to_the_checksums_of_many_parts(self):
+        self.assert_fails("NoSuchUpload", self.repeatable(17, ChecksumAlgorithm="CRC32"), b64(bytes(4)))
+
+    def test_a_repeated_completion_is_held_to_checksums_that_the_upload_did_not_ask_for(self):
+        self.assert_fails("NoSuchUpload", self.repeatable(1), b64(bytes(4)))
+
+    def test_a_repeated_completion_is_held_to_its_type_of_checksum(self):
+        complete = self.repeatable(1, ChecksumAlgorithm="CRC32", ChecksumType="FULL_OBJECT")
+        complete(ChecksumType="FULL_OBJECT")
+        self.assert_fails("NoSuchUpload", complete, ChecksumType="COMPOSITE")
+
     def test_a_repeated_completion_must_list_the_same_parts(self):
         """Their ETags do not show that, since different bytes can be made to share an MD5."""
         upload = self.at("key")

@@ -90,7 +90,7 @@ impl Operations {
             checksum = checked?;
             checksums.extend(stored.into_iter().filter_map(|part| scheme.and(part.checksum)));
         }
-        let fingerprint = manifest.fingerprint(upload.id);
+        let fingerprint = manifest.fingerprint(upload.id, !Layout::keeps(&checksums));
         let record = ObjectRecord { headers: begun.headers, checksum, upload: Some(fingerprint) };
         let parts: Vec<_> = manifest.parts.iter().map(|part| (part.number, part.etag)).collect();
         let metadata = |sizes| {
@@ -124,9 +124,8 @@ impl Operations {
                 outcome => outcome.or_s3_error()?,
             };
         let (record, annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
-        let is_it =
-            [manifest.fingerprint(upload.id), upload.id.0].map(Some).contains(&record.upload)
-                && manifest.describes(&object.info, record.checksum.as_ref(), annex.layout);
+        let is_it = record.upload.is_some_and(|it| manifest.is_known_as(it, upload.id))
+            && manifest.describes(&object.info, record.checksum.as_ref(), annex.layout);
         Ok(is_it.then_some((object.info, record.checksum)))
     }
 }
@@ -157,12 +156,24 @@ impl Manifest {
     }
 
     /// Of the upload and the parts' numbers. ETags do not tell parts apart, as two can share an MD5.
-    fn fingerprint(&self, upload: UploadId) -> u128 {
+    /// An object that does not keep its parts' checksums has those that were listed in it too.
+    fn fingerprint(&self, upload: UploadId, with_checksums: bool) -> u128 {
         let mut md5 = Md5::new();
         md5.update(&upload.0.to_be_bytes());
         self.parts.iter().for_each(|part| md5.update(&part.number.to_be_bytes()));
+        if with_checksums {
+            let listed = Vec::from_iter(self.parts.iter().map(|part| &part.checksums));
+            md5.update(&postcard::to_stdvec(&listed).expect("checksums are plain data"));
+        }
         // Half of it is enough, and every get of the object fetches it.
         u128::from_be_bytes(md5.finalize()) >> 64
+    }
+
+    /// Whether an object that this has made may have that fingerprint. Earlier releases left the
+    /// checksums out of it, and the first of them stored only the upload's id.
+    fn is_known_as(&self, fingerprint: u128, upload: UploadId) -> bool {
+        [self.fingerprint(upload, true), self.fingerprint(upload, false), upload.0]
+            .contains(&fingerprint)
     }
 
     fn says_more_than_etags(&self) -> bool {
@@ -179,6 +190,9 @@ impl Manifest {
             (Some(scheme), _) if self.algorithm.is_some_and(|it| it != scheme.algorithm) => Err(
                 s3_error!(InvalidRequest, "the upload was begun with another checksum algorithm"),
             ),
+            (None, Some(checksum)) if self.algorithm.is_some_and(|it| it != checksum.algorithm) => {
+                Err(s3_error!(InvalidRequest, "the checksum is not of the algorithm that is named"))
+            }
             (None, Some(checksum)) => Scheme::new(checksum.algorithm, coverage).map(Some),
             (None, None) => self.algorithm.map(|it| Scheme::new(it, coverage)).transpose(),
             _ => Ok(begun),
@@ -190,7 +204,9 @@ impl Manifest {
         let confirms = |claimed| checksum.is_some_and(|actual| actual.confirms(claimed));
         let mut parts =
             layout.parts(object.attributes.parts).into_iter().flatten().zip(&self.parts);
+        let scheme = checksum.map(|it| Scheme { algorithm: it.algorithm, coverage: it.coverage() });
         object.attributes.etag == self.etag()
+            && self.scheme(scheme).is_ok_and(|implied| implied == scheme)
             && self.size_bytes.is_none_or(|claimed| claimed == object.size_bytes as i64)
             && self.checksum.as_ref().is_none_or(confirms)
             && parts.all(|(part, listed)| {
@@ -246,4 +262,25 @@ fn may_have_ended(error: &S3Error) -> bool {
 
 fn invalid_part(number: u16) -> S3Error {
     s3_error!(InvalidPart, "part {number} was uploaded with another ETag or checksum")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "another list of parts passes for a repeat")]
+    fn known_issue_a_false_repeat_of_an_earlier_releases_completion_succeeds() {
+        let listing = |number, crc| {
+            let checksums = vec![Checksum::parse(Algorithm::Crc32, crc).unwrap()];
+            let parts = vec![ListedPart { number, etag: [1; 16], checksums }];
+            Manifest { parts, size_bytes: None, checksum: None, algorithm: None, coverage: None }
+        };
+        let (upload, first) = (UploadId(7), listing(1, "AAAAAA=="));
+        let earlier = [upload.0, first.fingerprint(upload, false)];
+        assert!(earlier.iter().all(|&stored| first.is_known_as(stored, upload)));
+        let lies = [listing(2, "AAAAAA=="), listing(1, "AQIDBA==")];
+        let passes = lies.iter().zip(earlier).any(|(lie, stored)| lie.is_known_as(stored, upload));
+        assert!(!passes, "another list of parts passes for a repeat");
+    }
 }
