@@ -9,7 +9,7 @@ Its bucket had been closed for a removal that failed, so it reopened the bucket.
 
 **Fix.** The map is saved in a task of its own (`archive_through`). And an attempt that has failed drops its calls before it waits for anything.
 
-**Test.** `a_call_that_is_not_polled_does_not_keep_the_map_from_being_saved`, in `crates/cluster/src/tests/buckets.rs`. Dropping the calls has no test of its own; that change alone cured the seed.
+**Test.** `a_call_that_is_not_polled_does_not_keep_the_map_from_being_saved`, in `crates/cluster/src/tests/buckets.rs`. `a_delete_that_waits_for_a_closed_bucket_holds_no_lock_of_its_own_disk`, beside it, fails unless a commit drops its calls.
 
 **Cost.** One task for each request that has to wait for a save.
 

@@ -172,3 +172,24 @@ async fn a_call_that_is_not_polled_does_not_keep_the_map_from_being_saved() {
     let removal = stage.nodes[0].delete_bucket(stage.bucket.id);
     assert_eq!(timeout(Duration::from_secs(600), removal).await, Ok(Ok(())));
 }
+
+/// The call to its own disk is noting the object's date, under a lock, when the others say that the
+/// bucket has been closed. Removing the bucket takes that lock too.
+#[tokio::test(start_paused = true)]
+async fn a_delete_that_waits_for_a_closed_bucket_holds_no_lock_of_its_own_disk() {
+    let stage = Stage::new().await;
+    // A date in the first second is not noted.
+    sleep(Duration::from_secs(2)).await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.obstruct(&[2, 3].map(|node| (node, "Commit", Fate::Delayed(Duration::from_millis(100)))));
+    stage.slow_disk(1, Duration::from_millis(200));
+    let _writes = stage.cramp(1);
+    let mut delete = std::pin::pin!(stage.nodes[0].delete(&stage.bucket, "k"));
+    timeout(Duration::from_millis(50), &mut delete).await.unwrap_err();
+    stage.change(Change::CloseBucket { bucket: stage.bucket.id }).await;
+    timeout(Duration::from_millis(100), &mut delete).await.unwrap_err();
+    stage.slow_disk(1, Duration::from_millis(1));
+    let replica = stage.servers[0].replica(DiskId(1)).unwrap();
+    let dates = replica.deleted_dates().await.unwrap();
+    assert_eq!(timeout(Duration::from_secs(600), replica.inherit_dates(&dates)).await, Ok(Ok(())));
+}
