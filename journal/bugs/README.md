@@ -69,8 +69,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
-| [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | **partly fixed** |
-| [An object that is replaced just as the clocks reach its date shares it](clocks-reach-a-date-in-the-future.md) | **open** |
+| [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | fixed |
+| [An object that is replaced just as the clocks reach its date shares it](clocks-reach-a-date-in-the-future.md) | fixed |
 | [With right clocks, a paused write is dated in the future](a-paused-write-is-dated-in-the-future.md) | fixed |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | **partly fixed** |
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
@@ -102,6 +102,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`status` says that no disk is up while healthy disks are handing over](wrong-advice-during-a-rebuild.md) | fixed |
 | [A download that is resumed with a date in `If-Range` is a mix of two objects](if-range-with-a-date-mixes-two-objects.md) | fixed |
 | [Some unusual requests are neither honoured nor rightly refused](unusual-requests-are-half-honoured.md) | fixed |
+| [A repeated completion succeeds though its checksums are false](a-repeated-completion-has-unchecked-claims.md) | **partly fixed** |
+| [A conditional write or a change of tags that got 507 is carried out minutes later](a-claim-outlives-its-507.md) | fixed |
 | [A misspelled part is left out of its object, and three more unusual requests](elements-under-the-root-are-skipped.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends

@@ -1,6 +1,6 @@
 # A busy key runs ahead of the clocks without limit
 
-Kind: wrong answer. Status: partly fixed. Found by: a tester of the fix for deleted dates, who had not written it.
+Kind: wrong answer. Status: fixed. Found by: a tester of the fix for deleted dates, who had not written it.
 
 ## How it showed
 
@@ -13,28 +13,25 @@ A date in the future is passed by a second with each put, and was held only at t
 
 ## Fix
 
-A pushed date's milliseconds say how far beyond the limit it was, and so in which second it was written (`coordinator/dating.rs`). It is passed once in each second, so it keeps pace with the clocks. It falls back a second for each second with no write.
+At the limit or beyond, a busy key keeps a second for as long as its voters call that [fresh](clocks-reach-a-date-in-the-future.md), which is a second by their monotonic clocks (`coordinator/dating.rs`).
+So it keeps pace with the clocks however far ahead it is, and whatever they do. It falls back a second for each second with no write.
+A key counts as busy once writes have pushed it eight times, or once after a pause. The date's milliseconds keep that count.
 
-To hold the date until the limit reaches it would be simpler, but gives 304 for new bytes for as long as the clocks went back.
-
-## What is left
-
-A busy key still gains a second with each put in two cases. In both, half of the clocks that a write hears must have been wrong.
-
-| Case | Why it stays |
+| Not chosen | Why |
 |---|---|
-| It is 500 s or more beyond the limit. Each step of the clocks there and back may add 2 s to a key that never rests. | The milliseconds have no more values. If they wrapped round, writes that are minutes apart could share a date. |
-| Its writers take turns, and their medians are 2 s or more apart. | Each turn looks like a step of the clocks, after which the date must be passed. |
+| The milliseconds say in which second of the clocks the date was pushed. | It was the first fix. They ran out 23 minutes ahead, and writers whose clocks were 2 s apart looked like steps of the clocks. |
+| Hold the date until the limit reaches it. | It gives 304 for new bytes for as long as the clocks went back. |
+| Have each write wait a second. | A busy key would take one write a second for as long as it is ahead, which may be years. |
 
-`known_issue_a_busy_key_runs_ahead_without_limit_after_clocks_go_back_ten_minutes` shows the first.
+A key that wrong clocks have dated ahead still stays ahead for as long as it is written every second, and if it is busy it runs up to the limit. Its date cannot fall back faster, or new bytes would pass for old ones.
 
 ## Test
 
-`a_busy_key_does_not_run_away_after_clocks_go_back_a_few_seconds`, and `after_clocks_go_back_a_busy_key_gains_one_second_in_each_second` for every step up to 8 minutes.
+In `clocks.rs`, the three tests that begin with `a_busy_key_does_not_run_away`, and `a_busy_key_with_a_wild_date_does_not_run_away_and_still_gets_later_dates`.
 `a_busy_key_still_gets_later_dates_after_clocks_go_back` forbids holding the date.
 
 ## Cost
 
-- Dates that are not pushed are rounded down to even milliseconds. Over 500 conditional writes a second to one key, kept up, would take it ahead; that was 1,000.
-- Between 15 and 23 minutes ahead, two writes within a second now share a date, as with right clocks.
-- An odd date that an earlier release gave, and that is so far ahead, passes for a pushed one for 2 s of its life.
+- Dates that are not pushed are rounded down to even milliseconds. Over 490 conditional writes a second to one key, kept up, would take it ahead; that was 1,000.
+- From 15 minutes ahead on, two writes of a busy key within a second share a date, as with right clocks.
+- A voter that restarts, or misses a write, can cost such a key one more second.

@@ -20,7 +20,7 @@ Each disk keeps the 2,048 latest dates of deleted objects by name, durably, and 
 - A disk that joins a partition, or was rolled back, takes on the dates of its sources before its round counts. One that has only the tombstone takes the date from a peer that has missed the delete.
 - Before a bucket is removed, its dates are read from a quorum of every partition and written to a quorum of every partition (`coordinator/bequest.rs`). The latest 512 go by name, and the rest as a bound for that bucket's name.
 - A bound moves a date by 15 minutes at most. A date over 30 minutes ahead is *wild*: it never becomes a bound, and wild dates keep only half of a table.
-- A key that is written many times a second is held 15 minutes ahead. Only a date that writes have pushed there is held, which its milliseconds show (`coordinator/dating.rs`). Two writes then share a date only within one second, as with right clocks.
+- A key that is written many times a second is held 15 minutes ahead. Only a date that writes have pushed is [held](a-busy-key-runs-ahead-of-the-clocks.md). Two writes then share a date only within one second, as with right clocks.
 
 A conditional put reserves its claim and not its key, so a voter answers for a claim with the date of the claim's key.
 
@@ -41,10 +41,24 @@ Each has a `known_issue_` test in `clocks.rs`. All take an object that is dated 
 | An object that an earlier release deleted is followed by an earlier date. | That release kept the date nowhere: it leaves the same tombstone whatever the date was. Only dating every new object ahead would cover it. |
 | If a disk has deleted over 2,048 objects whose dates are still ahead, its new objects are dated ahead too, by 15 minutes at most. So are those of a bucket that is made again, if the old one had over 512. | Clocks can go back at any time, so any date may come to matter. To be exact, a disk would have to keep one for every name that it has ever deleted. With less, a forgotten name gets either a date that may be too late or one that may be too early, and only the second gives 304 for new bytes. |
 | In that case, or with half as many wild dates, a forgotten date that is over 15 minutes ahead is followed by an earlier one. | The same. To follow it would date every new object on that disk as far ahead, which may be years. |
+| In that case, a forgotten date is shared if it is crowded out and its name is put again, both in the second in which the clocks reach it. This is by reading, and has no test of its own. | The same. The bound has only just risen, as it does when sound dates are deleted by the thousand. |
+
+The last two cannot both be mended in bounded room. Let *n* names be put and deleted while all clocks agree, each with one of two dates, and then let the clocks go back.
+Until that moment nothing tells this from a sound history, so a disk must treat it like one. A disk that keeps fewer than *n* bits is then in the same state after two histories in which some name had different dates.
+The next object of that name gets the same date in both, so it is either too early for one or needlessly ahead for the other. Room that grows with every name ever deleted would mend both, but then deleting would no longer free a disk.
+The first is the same with no bits kept.
+
+These were weighed, and not built:
+
+| | Why not |
+|---|---|
+| Ignore an `If-Modified-Since` that is in the future. | The wrong 304 would come all the same, once the clocks have passed the old date. |
+| Give 304 only for an equal date. | HTTP and S3 give it for every later one, and clients that send the time of their last visit rely on that. |
+| Follow a bound however far ahead it is. | Objects that follow it and are deleted raise it, so it would run away, and pass to other disks. |
 
 Attacked: the first fix, with staged scenes. A power cut between the tombstone and its date lost the date; a wild date hid every later one; an object dated over 15 minutes ahead was overwritten by an earlier one; and with right clocks a slow conditional put was dated ahead. Those are fixed.
 The table and the passing on of a bucket's dates held on real processes, with power cuts, wiped and full disks, and the data of both earlier releases.
-But [a paused write was dated ahead](a-paused-write-is-dated-in-the-future.md), [a busy key ran away](a-busy-key-runs-ahead-of-the-clocks.md), and [a date is shared as the clocks reach it](clocks-reach-a-date-in-the-future.md).
+But [a paused write was dated ahead](a-paused-write-is-dated-in-the-future.md), [a busy key ran away](a-busy-key-runs-ahead-of-the-clocks.md), and [a date was shared as the clocks reached it](clocks-reach-a-date-in-the-future.md). Those are fixed too.
 
 ## Test
 
@@ -64,6 +78,6 @@ None of this was timed.
 - Deleting an object writes one more record, under the same flush, unless the object is older than the disk's bound. A delete, or reserving a claim, looks up one more key.
 - A disk takes about 250 KB more memory, and 130 KB of room. One of under 32 MiB keeps fewer dates. The disk format is the same: the dates are tombstones under local keys.
 - A disk that joins a partition reads up to 50 KB more from each source. Removing a bucket reads as much from every disk, has each scan the bucket once more, and writes up to 513 records to each. It gets 503 if that takes over 5 s.
-- A delete no longer ends a wrong date. A name that is over 23 minutes ahead gains a second with each put until the clocks catch up.
+- A delete no longer ends a wrong date. A name stays ahead until the clocks catch up.
 - A disk whose clock falls 30 minutes behind takes sound dates for wild ones, and may drop them.
 - Load can keep a bound ahead once it is: over 2,048 deletes a second on one disk, of objects that are under a second old.

@@ -12,6 +12,6 @@ It is not dated before the object that it replaces. If that one's date is in the
 **Test.** `an_object_is_dated_rightly_through_a_node_whose_clock_is_wrong`, and `an_object_that_wrong_clocks_dated_in_the_future_is_replaced_by_one_of_a_later_second`.
 
 **Cost.** Up to 12 bytes in an answer, and no further round trip while the clocks agree. Not timed.
-One wrong clock is masked. If half of those that are heard are ahead, an object gets a future date, and [an overwrite just as the clocks reach it shares it](clocks-reach-a-date-in-the-future.md).
+One wrong clock is masked. If half of those that are heard are ahead, an object gets a future date, and [an overwrite just as the clocks reach it used to share it](clocks-reach-a-date-in-the-future.md).
 
 Attacked: only read. An object that is dated over 15 minutes ahead was replaced by one with an earlier date. A [put after a delete](a-put-after-a-delete-is-dated-before-it.md) was later found not to be covered; that file has both.

@@ -26,6 +26,7 @@ mod entry;
 mod env;
 mod floors;
 mod follower;
+mod fresh_dates;
 mod jobs;
 pub mod key;
 mod maintenance;

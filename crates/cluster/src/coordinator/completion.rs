@@ -98,6 +98,7 @@ impl Coordinator {
             Some(_) => Proposer::prepare_to_check(self, &key).await?,
             None => Proposer::prepare(self, &key).await?,
         };
+        proposer.await_date().await?;
         let upload = key::upload_for(&key, id);
         loop {
             // The record is read last, as the parts of an upload that has ended are missing too.

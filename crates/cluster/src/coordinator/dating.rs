@@ -4,20 +4,20 @@
 //! clock decides it: voters tell theirs when they reserve a version or a ballot.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 
 use super::calls::Calls;
+use crate::fresh_dates::{SECOND_MS, is_closed};
 use crate::message::Dates;
 use crate::node::clock::{MAX_LEAD_MS, is_wild};
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Instant, Node};
 
-/// Clients see dates in whole seconds.
-const SECOND_MS: u64 = 1000;
-/// The milliseconds of a date that a write has pushed ahead within the limit. Each second by which
-/// it was beyond the limit takes two off. So pushed dates are odd, and all others are made even.
-const PUSHED_MS: u64 = 999;
+/// The milliseconds of a date that writes have pushed ahead are odd, and all others are made even.
+/// They count up by two with each push, and from this value on the key is taken for a busy one.
+const BUSY_MS: u64 = 15;
 /// The end of the year 9999. HTTP has no later date.
 const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
@@ -53,6 +53,19 @@ impl Dating {
 
     /// The median of the clocks, or later if the key's last object was.
     pub async fn date_ms(self, node: &Arc<Node>) -> u64 {
+        self.await_date(node).await.0
+    }
+
+    /// Does the waiting that [`date_ms`](Self::date_ms) would, and says if there was any. The write
+    /// should then ask the voters again, as its version or ballot may have been sealed off meanwhile.
+    pub async fn has_waited(self, node: &Arc<Node>) -> bool {
+        let told_ms = self.bounds_ms.into_iter().chain([self.replaced_ms]);
+        let closed_ms = told_ms.filter(|&it| is_closed(it)).max();
+        closed_ms >= self.sorted_clocks_ms(node).first().copied()
+            && Box::pin(self.await_date(node)).await.1
+    }
+
+    fn sorted_clocks_ms(&self, node: &Node) -> SmallVec<[u64; MAX_SEATS + 1]> {
         let own_ms = node.env.runtime.wall_ms();
         // Or an object that was put since they were heard would seem to be from the future.
         let aged = |(wall_ms, heard): (u64, Instant)| {
@@ -61,6 +74,11 @@ impl Dating {
         let mut clocks_ms: SmallVec<[u64; MAX_SEATS + 1]> =
             self.clocks_ms.into_iter().flatten().map(aged).chain([own_ms]).collect();
         clocks_ms.sort_unstable();
+        clocks_ms
+    }
+
+    async fn await_date(self, node: &Arc<Node>) -> (u64, bool) {
+        let (own_ms, clocks_ms) = (node.env.runtime.wall_ms(), self.sorted_clocks_ms(node));
         let mut now_ms = clocks_ms[clocks_ms.len() / 2];
         // Two that differ do not show which is wrong.
         if let [early_ms, late_ms] = clocks_ms[..]
@@ -81,103 +99,176 @@ impl Dating {
         let bound_ms = self.bounds_ms.into_iter().filter(|&it| !is_wild(it, now_ms)).max();
         let most_ms = now_ms.saturating_add(MAX_LEAD_MS - SECOND_MS);
         let replaced_ms = self.replaced_ms.max(bound_ms.unwrap_or(0).min(most_ms));
-        let date_ms = date_after(replaced_ms, now_ms);
-        // One that has been pushed up to the limit must stay, and no other may look like that.
-        let is_near = date_ms <= now_ms.saturating_add(SECOND_MS);
-        match self.is_strictly_later && date_ms == replaced_ms && is_near {
-            true => (date_ms + 1).next_multiple_of(2),
-            false => date_ms,
+        let (date_ms, wait_ms) = date_after(replaced_ms, now_ms, self.is_strictly_later);
+        if wait_ms > 0 {
+            node.env.runtime.sleep(Duration::from_millis(wait_ms)).await;
         }
+        (date_ms, wait_ms > 0)
     }
 }
 
-/// An object that a wrong clock has dated in the future must be replaced by one of a later second.
+/// The date that follows `replaced_ms`, and how long to wait before it is used.
 ///
-/// A key that is written many times a second would thus run ahead without end. So at the limit or
-/// beyond, a date is passed only once in each second of the clocks: as with right clocks, two writes
-/// within a second share it. Its milliseconds show in which second it was pushed. A date that is too
-/// far ahead for them to show that is always passed.
-fn date_after(replaced_ms: u64, now_ms: u64) -> u64 {
-    if replaced_ms <= now_ms.saturating_add(SECOND_MS) {
-        return replaced_ms.max(now_ms - now_ms % 2);
+/// Two writes share a second only while the voters say that it is fresh. If it is not, and the clocks
+/// are about to leave it, the write waits for that: they may all be right, and then no date may be
+/// ahead of them.
+///
+/// A date that is further ahead is pushed by a second with each write. A key that is written many
+/// times a second would thus run ahead without end. So at the limit or beyond, a busy key keeps a
+/// second for as long as it is fresh, as it would with right clocks.
+fn date_after(replaced_ms: u64, now_ms: u64, is_strictly_later: bool) -> (u64, u64) {
+    let replaced_ms = replaced_ms.min(LAST_DATE_MS - 1);
+    let (mark_ms, near_ms) = (replaced_ms % SECOND_MS, now_ms.saturating_add(SECOND_MS));
+    let (start_ms, even_now_ms) = (replaced_ms - mark_ms, now_ms - now_ms % 2);
+    let next_ms = start_ms + SECOND_MS;
+    if is_closed(replaced_ms) && start_ms <= near_ms {
+        return (next_ms.max(even_now_ms), next_ms.saturating_sub(now_ms));
+    } else if replaced_ms <= near_ms {
+        let least_ms = if is_strictly_later { replaced_ms + 2 - mark_ms % 2 } else { replaced_ms };
+        return (least_ms.max(even_now_ms), 0);
     }
-    let limit_s = now_ms.saturating_add(MAX_LEAD_MS) / SECOND_MS;
-    let pushed = |date_s: u64, limit_s: u64| {
-        let mark_ms = PUSHED_MS.checked_sub(2 * date_s.saturating_sub(limit_s))?;
-        Some(date_s * SECOND_MS + mark_ms)
-    };
-    let replaced_s = replaced_ms.min(LAST_DATE_MS - SECOND_MS) / SECOND_MS;
-    // The clocks of the last write may have been in the next second already.
-    let if_just_pushed = [limit_s, limit_s + 1].map(|it| pushed(replaced_s, it));
-    if replaced_s >= limit_s && if_just_pushed.contains(&Some(replaced_ms)) {
-        return replaced_ms;
+    let is_pushed = mark_ms % 2 == 1;
+    let is_busy = is_pushed && mark_ms >= BUSY_MS;
+    if is_busy && !is_closed(replaced_ms) && next_ms > now_ms.saturating_add(MAX_LEAD_MS) {
+        return (replaced_ms + if is_strictly_later { 2 } else { 0 }, 0);
     }
-    pushed(replaced_s + 1, limit_s).unwrap_or((replaced_s + 1) * SECOND_MS)
+    (next_ms + if is_pushed { BUSY_MS.min(mark_ms + 2) } else { 1 }, 0)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fresh_dates::FreshDates;
+
+    /// A key and its voter. Times are those of the voter's monotonic clock.
+    #[derive(Default)]
+    struct Key {
+        date_ms: u64,
+        voter: FreshDates,
+        is_conditional: bool,
+    }
+
+    impl Key {
+        fn dated(date_ms: u64) -> Self {
+            Self { date_ms, ..Self::default() }
+        }
+
+        /// Gives the new date's second, and the wait.
+        fn write(&mut self, time_ms: u64, clock_ms: u64) -> (u64, u64) {
+            let told_ms = self.voter.tell(0, self.date_ms, Instant(Duration::from_millis(time_ms)));
+            let (date_ms, wait_ms) = date_after(told_ms, clock_ms, self.is_conditional);
+            assert!(date_ms >= self.date_ms + u64::from(self.is_conditional));
+            self.date_ms = date_ms;
+            (date_ms / SECOND_MS, wait_ms)
+        }
+
+        /// Writes once in each millisecond, and gives the last date's second.
+        fn hammer(&mut self, times_ms: std::ops::Range<u64>, clock_ms: impl Fn(u64) -> u64) -> u64 {
+            times_ms.map(|it| self.write(it, clock_ms(it)).0).last().unwrap()
+        }
+    }
+
+    const LIMIT_S: u64 = MAX_LEAD_MS / SECOND_MS;
+
+    /// Clocks that are 900 ms apart take turns.
+    fn skewed(time_ms: u64) -> u64 {
+        time_ms - time_ms % 3 * 450
+    }
 
     #[test]
     fn a_date_in_the_future_is_passed_and_a_busy_key_does_not_run_away_with_it() {
-        assert_eq!(date_after(5_000, 9_000), 9_000);
-        assert_eq!(date_after(9_010, 9_000), 9_010);
-        assert_eq!(date_after(17_000, 9_000), 18_000 + PUSHED_MS);
-        let last = (9_000..20_000).fold(17_000, date_after);
-        assert_eq!(last, 19_999 + MAX_LEAD_MS);
-        assert_eq!(date_after(last, 21_999), last + SECOND_MS);
-        assert_eq!(date_after(last, 19_500), last);
-        assert_eq!(date_after(last, 9_000), 20_000 + MAX_LEAD_MS + PUSHED_MS - 2 * 11);
-        assert_eq!(date_after(LAST_DATE_MS, 9_000), LAST_DATE_MS);
+        assert_eq!(date_after(5_000, 9_000, false), (9_000, 0));
+        assert_eq!(date_after(9_010, 9_000, false), (9_010, 0));
+        assert_eq!(date_after(17_000, 9_000, false), (18_001, 0));
+        let mut key = Key::dated(17_000);
+        assert_eq!(key.hammer(9_000..20_000, |it| it), 19 + LIMIT_S);
+        assert_eq!(key.write(20_000, 19_500), (20 + LIMIT_S, 0));
+        assert_eq!(key.write(20_001, 9_000), (20 + LIMIT_S, 0));
+        assert_eq!(key.write(21_999, 21_999), (21 + LIMIT_S, 0));
+        assert_eq!(date_after(u64::MAX, 9_000, false).0 / SECOND_MS, LAST_DATE_MS / SECOND_MS);
     }
 
     #[test]
     fn a_busy_key_stays_at_the_limit_though_its_writers_clocks_differ() {
-        let last = (9_000..60_000).map(|it| it - it % 3 * 450).fold(17_000, date_after);
-        assert_eq!(last, 59_999 + MAX_LEAD_MS);
+        assert_eq!(Key::dated(17_000).hammer(9_000..60_000, skewed), 59 + LIMIT_S);
+        let minutes_apart = |it: u64| it - it % 3 * 100_000;
+        assert_eq!(Key::dated(217_000).hammer(209_000..260_000, minutes_apart), 259 + LIMIT_S);
     }
 
     #[test]
     fn after_clocks_go_back_a_busy_key_gains_one_second_in_each_second() {
-        for back_s in 2..490 {
-            let mut date_ms = 1_000_999 + MAX_LEAD_MS;
-            for now_s in (1000 - back_s..).take(20) {
-                let first_ms = date_after(date_ms, now_s * SECOND_MS);
-                assert_eq!(first_ms / SECOND_MS, date_ms / SECOND_MS + 1);
-                let clocks_ms = (0..SECOND_MS).map(|it| now_s * SECOND_MS + it - it % 3 * 450);
-                date_ms = clocks_ms.fold(first_ms, date_after);
-                assert_eq!(date_ms, first_ms);
+        for back_s in (2..490).chain([600, 3600, 999_000]) {
+            let mut key = Key::dated(1_000_000_000 + BUSY_MS + MAX_LEAD_MS);
+            for now_s in (1_000_000 - back_s..).take(20) {
+                let (before_s, start_ms) = (key.date_ms / SECOND_MS, now_s * SECOND_MS);
+                assert_eq!(key.write(start_ms, start_ms), (before_s + 1, 0));
+                assert_eq!(key.hammer(start_ms..start_ms + SECOND_MS, skewed), before_s + 1);
             }
         }
     }
 
+    /// The clocks stand still, as if they were set back again and again, or follow the time.
     #[test]
-    fn beyond_the_limit_a_date_is_passed_in_every_later_second() {
-        for ahead_ms in (MAX_LEAD_MS..2 * MAX_LEAD_MS).step_by(997) {
-            let first_ms = date_after(0, ahead_ms);
-            let second_ms = date_after(first_ms, 0);
-            for now_ms in (SECOND_MS..first_ms - SECOND_MS).step_by(1000) {
-                for date_ms in [first_ms, second_ms] {
-                    assert!(date_after(date_ms, now_ms) / SECOND_MS > date_ms / SECOND_MS);
+    fn however_far_ahead_it_is_a_date_is_passed_in_every_later_second() {
+        for ahead_ms in (2..2 * MAX_LEAD_MS).step_by(997).chain(2..3_000) {
+            for (quick_writes, rate) in [(0, 0), (0, 1), (1, 1), (20, 0), (20, 1)] {
+                let mut key = Key::default();
+                key.write(0, ahead_ms);
+                (0..quick_writes).for_each(|_| _ = key.write(0, 0));
+                for time_ms in (SECOND_MS..).step_by(1000).take(30) {
+                    let before_s = key.date_ms / SECOND_MS;
+                    assert!(key.write(time_ms, time_ms * rate).0 > before_s);
                 }
             }
         }
     }
 
-    /// An old date that the clocks have nearly reached looks just like these.
+    #[test]
+    fn a_date_that_the_clocks_are_reaching_is_passed_and_the_wait_is_short() {
+        for clock_ms in 17_000..23_000 {
+            let (date_s, wait_ms) = Key::dated(20_400).write(0, clock_ms);
+            assert!(date_s > 20 && wait_ms <= 2 * SECOND_MS);
+            assert!(clock_ms < 19_000 || date_s * SECOND_MS <= clock_ms + wait_ms);
+        }
+    }
+
     #[test]
     fn clocks_that_differ_by_under_a_second_push_no_date_ahead() {
-        assert!((9_000..60_000).map(|it| it - it % 3 * 450).fold(0, date_after) < 60_000);
+        let (mut key, mut time_ms) = (Key::default(), 9_000);
+        for turn in 0..50_000 {
+            if turn % 7_001 == 0 {
+                key.voter = FreshDates::default();
+            }
+            time_ms += key.write(time_ms, time_ms - turn % 3 * 450).1;
+            assert!(key.date_ms <= time_ms);
+            time_ms += 1;
+        }
+    }
+
+    #[test]
+    fn with_right_clocks_no_write_waits() {
+        for gap_ms in 1..2_100 {
+            let mut key = Key::default();
+            assert!((1..50).all(|it| key.write(it * gap_ms, 9_000 + it * gap_ms).1 == 0));
+        }
     }
 
     #[test]
     fn near_the_limit_only_writes_of_one_second_share_a_date() {
         for clock_ms in 9_000 + MAX_LEAD_MS..14_000 + MAX_LEAD_MS {
-            let first_ms = date_after(0, clock_ms);
-            let second_ms = date_after(first_ms, 11_999);
-            let seconds = [first_ms, second_ms, date_after(second_ms, 12_000)];
-            assert!(seconds.map(|it| it / SECOND_MS).is_sorted_by(|a, b| a < b), "{seconds:?}");
+            let mut key = Key::default();
+            let seconds = [clock_ms, 11_999, 12_000].map(|it| key.write(0, it).0);
+            assert!(seconds.is_sorted_by(|a, b| a < b), "{seconds:?}");
+        }
+    }
+
+    /// Or it would pass for a change of tags. `write` asserts it.
+    #[test]
+    fn a_conditional_write_has_a_later_date_even_if_it_shares_the_second() {
+        for date_ms in [0, 17_000, 9 * MAX_LEAD_MS] {
+            let mut key = Key { is_conditional: true, ..Key::dated(date_ms) };
+            (9_000..20_000).step_by(4).for_each(|it| _ = key.write(it, it));
+            assert!(key.date_ms <= date_ms.max(MAX_LEAD_MS) + 20_000);
         }
     }
 }

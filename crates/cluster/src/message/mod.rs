@@ -291,7 +291,8 @@ pub(crate) enum Reply {
     DeletedDates(DeletedDates),
 }
 
-/// What a voter knows of the dates that a key has had, or 0.
+/// What a voter knows of the dates that a key has had, or 0. One that is not
+/// [fresh](crate::fresh_dates) is told as the last millisecond of its second.
 #[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Dates {
     /// Of the key's last object, whether or not that has been deleted.

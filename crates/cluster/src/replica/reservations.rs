@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Handler;
+use crate::Instant;
+use crate::fresh_dates::FreshDates;
 use crate::key::{self, Kind, Parsed};
 use crate::message::{Dates, Refusal, Reply, Reservation, Response};
 use crate::route::Route;
@@ -33,6 +35,7 @@ const RECENT_CLAIMS: usize = 2048;
 pub(super) struct Reservations {
     plain: Slots<SLOTS>,
     claims: Mutex<Ballots>,
+    dates: Mutex<FreshDates>,
 }
 
 impl Reservations {
@@ -97,13 +100,14 @@ impl Handler<'_> {
             self.replica.reservations.reserve(&key, counter)
         };
         let counter = self.admit(&key, reserve).await?;
+        let asked = self.node.now();
         let held = self.vote(&key).await?;
         let written = held.map(|stat| stat.version).unwrap_or_default();
         // A call that the quorum did not need may come after its commit.
         if write.is_some_and(|version| version <= written) {
             self.replica.unfinished.finish(&key, written);
         }
-        let dates = self.dates(&key, held).await?;
+        let dates = self.dates(&key, held, asked).await?;
         let counter = if self.node.peek_map().obeys(Rule::Reservations) { counter } else { 0 };
         Ok(Reply::Reserved {
             highest: written.max(Version { epoch, counter, ..Version::default() }),
@@ -112,8 +116,17 @@ impl Handler<'_> {
         })
     }
 
+    /// Before a commit on which this member may not have voted. If it did not see the date change,
+    /// it would make the key's next write wait.
+    pub(super) async fn watch_date(&self, key: &Key) {
+        let asked = self.node.now();
+        if let Ok(held) = self.replica.store.stat_with(key.clone(), self.prompt_sight()).await {
+            self.dates(key, held, asked).await.ok();
+        }
+    }
+
     /// What an object must not be dated before, if it is written under `key` or through that claim.
-    async fn dates(&self, key: &Key, held: Option<Stat>) -> Result<Dates, Refusal> {
+    async fn dates(&self, key: &Key, held: Option<Stat>, asked: Instant) -> Result<Dates, Refusal> {
         let kind = Parsed::of(key).map(|it| it.kind);
         let (key, held) = if kind == Some(Kind::Claim) {
             let key = key::as_kind(key, Kind::Object);
@@ -122,10 +135,16 @@ impl Handler<'_> {
         } else {
             (key.clone(), held)
         };
-        match held.and_then(|it| it.object) {
-            Some(object) => Ok(Dates { own_ms: object.attributes.modified_ms, bound_ms: 0 }),
-            None => self.replica.dates_of_deleted(&key).await,
+        let mut dates = match held.and_then(|it| it.object) {
+            Some(object) => Dates { own_ms: object.attributes.modified_ms, bound_ms: 0 },
+            None => self.replica.dates_of_deleted(&key).await?,
+        };
+        let mut fresh = self.replica.reservations.dates.lock();
+        dates.own_ms = fresh.tell(xxh3_64(&key), dates.own_ms, asked);
+        if let Some(bucket) = key::bucket_of(&key).filter(|_| dates.bound_ms > 0) {
+            dates.bound_ms = fresh.tell(xxh3_64(&key::bucket_start(bucket)), dates.bound_ms, asked);
         }
+        Ok(dates)
     }
 }
 

@@ -128,6 +128,10 @@ impl Handler<'_> {
             self.write(&key, version, delete).await?;
             return self.replica.note_deleted_date(&key).await.map(|()| Reply::Done);
         };
+        // Otherwise all three are asked to vote.
+        if !self.node.config.memory_snapshots {
+            Box::pin(self.watch_date(&key)).await;
+        }
         let metadata_bytes = metadata.len() as u64;
         let header = Header { key: key.clone(), version, attributes, metadata };
         let response = match body {

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body};
 use super::world::Fate;
-use crate::{Error, UploadId, key};
+use crate::{ByteRange, Error, UploadId, key};
 
 const MEMBERS: [u32; 3] = [1, 2, 3];
 
@@ -205,4 +205,37 @@ async fn members_that_were_full_and_are_slow_to_answer_do_not_refuse_deletes_for
     stage.client.delete(&stage.bucket, "absent").await.ok();
     sleep(node.config.quorum_timeout).await;
     assert_eq!(stage.client.delete(&stage.bucket, "absent").await.map(drop), Ok(()));
+}
+
+/// The coordinator has not heard that two members are full, so the third takes the claim.
+#[tokio::test(start_paused = true)]
+async fn a_conditional_put_that_members_refuse_for_lack_of_room_leaves_no_claim() {
+    let stage = Stage::new().await;
+    stage.fill_to(&[1, 2], stage.headroom_bytes()).await;
+    let mut put = stage.client.put(&stage.bucket, "k", 1000);
+    put.write(body(1, 1000)).await.unwrap();
+    let refused = put.commit_if([0; 16], Bytes::from_static(b"metadata"), &|_| true).await;
+    assert_eq!(refused, Err(Error::Full));
+    sleep(Duration::from_secs(1)).await;
+    let claims = stage.objects_on(3).await;
+    // So that the sweep's quorum includes the third.
+    stage.down(&[1]);
+    sleep(Stage::config().sweep_every * 2).await;
+    assert_eq!((claims, stage.get("k").await.map(drop)), (0, Err(Error::NoSuchKey)));
+}
+
+/// One member is full and another misses the claim, so only the third takes it.
+#[tokio::test(start_paused = true)]
+async fn a_change_of_tags_that_is_refused_for_lack_of_room_is_not_applied_by_the_sweep() {
+    let stage = Stage::new().await;
+    let Stage { client, bucket, .. } = &stage;
+    stage.fill_to(&[3], stage.headroom_bytes() * 3 / 2).await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.fill_to(&[3], stage.headroom_bytes() * 3 / 4).await;
+    stage.down(&[1]);
+    assert_eq!(client.change_tags(bucket, "k", |_| Some(body(2, 100))).await, Err(Error::Full));
+    sleep(Stage::config().sweep_every * 2).await;
+    stage.down(&[]);
+    let object = client.get(bucket, "k", ByteRange::Nothing.into()).await.unwrap();
+    assert!(object.metadata == "metadata", "the tags have changed");
 }

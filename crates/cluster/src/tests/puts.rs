@@ -452,3 +452,13 @@ async fn a_put_that_one_member_has_flushed_is_refused_as_too_large_only_if_it_ha
         }
     }
 }
+
+/// Each asks two members to vote, its own among them.
+#[tokio::test(start_paused = true)]
+async fn on_physical_machines_overwrites_through_different_nodes_do_not_wait() {
+    let stage = Stage::on_physical_machines().await;
+    for node in stage.nodes.iter().cycle().take(10) {
+        let put = node.put(&stage.bucket, "k", 0).commit([0; 16], Default::default());
+        assert!(put.await.unwrap().attributes.modified_ms < 1000, "it has waited for the clocks");
+    }
+}

@@ -714,8 +714,7 @@ fn a_busy_key_still_gets_later_dates_after_clocks_go_back() {
 }
 
 #[test]
-#[should_panic(expected = "all say: it has run away")]
-fn known_issue_a_busy_key_runs_ahead_without_limit_after_clocks_go_back_ten_minutes() {
+fn a_busy_key_does_not_run_away_after_clocks_go_back_ten_minutes() {
     holds(async |stage| {
         run_up_and_step_back(&stage, TEN_MINUTES_MS).await?;
         for _ in 0..60 {
@@ -727,14 +726,104 @@ fn known_issue_a_busy_key_runs_ahead_without_limit_after_clocks_go_back_ten_minu
 }
 
 #[test]
-#[should_panic(expected = "all say: the new object passes for the old")]
-fn known_issue_an_object_that_is_replaced_just_as_the_clocks_reach_its_date_shares_it() {
+fn an_object_that_is_replaced_just_as_the_clocks_reach_its_date_gets_a_later_one() {
     holds(async |stage| {
         put_ahead(&stage, 20_000).await?;
         sleep(ms(100)).await;
         let old_ms = date_ms(&stage).await;
         let now_ms = stage.machine(READER).life().expect("it runs").runtime.wall_ms();
         sleep(ms(old_ms / 1000 * 1000 + 100 - now_ms)).await;
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_busy_key_with_a_wild_date_does_not_run_away_and_still_gets_later_dates() {
+    holds(async |stage| {
+        let client = stage.client(WRITER);
+        put_ahead(&stage, EIGHT_DAYS_MS).await?;
+        for _ in 0..4 {
+            for _ in 0..20 {
+                client.put_if(KEY, 100, Condition::Present).await.expect("all are well");
+                client.delete(KEY).await.expect("all are well");
+                stage.put().await?;
+            }
+            sleep(ms(1000)).await;
+            let old_ms = date_ms(&stage).await;
+            stage.put().await?;
+            expect_a_later_second(&stage, old_ms).await;
+        }
+        expect_a_lead_under(&stage, EIGHT_DAYS_MS as u64 - 15 * 60 * 1000 + 15_000).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_busy_key_does_not_run_away_if_its_writers_go_by_clocks_that_are_seconds_apart() {
+    holds(async |stage| {
+        run_up_and_step_back(&stage, 0).await?;
+        for turn in 0..120 {
+            set_clocks(&stage, turn % 2 * 5000);
+            stage.put().await?;
+        }
+        expect_a_lead_under(&stage, 15_000).await;
+        Ok(())
+    });
+}
+
+/// Sleeps until the right clocks are so far past the start of that date's second.
+async fn until_clocks_reach(stage: &Stage, date_ms: u64, past_ms: i64) {
+    let now_ms = stage.machine(READER).life().expect("it runs").runtime.wall_ms();
+    sleep(ms((date_ms / 1000 * 1000).strict_add_signed(past_ms) - now_ms)).await;
+}
+
+/// A change of tags writes the old date again, and must not make it seem new.
+#[test]
+fn no_kind_of_write_shares_a_date_that_the_clocks_are_reaching_or_is_dated_ahead_for_it() {
+    for kind in ["put", "conditional put", "delete and put", "tags and put", "put with two"] {
+        for past_ms in [-700, 500] {
+            holds(async move |stage| {
+                let client = stage.client(WRITER);
+                put_ahead(&stage, 20_000).await?;
+                sleep(ms(100)).await;
+                let old_ms = date_ms(&stage).await;
+                until_clocks_reach(&stage, old_ms, past_ms).await;
+                let _cut = (kind == "put with two").then(|| stage.cut(WRITER, [A]));
+                match kind {
+                    "delete and put" => client.delete(KEY).await.expect("all are well"),
+                    "tags and put" => client.set_tags(KEY).await.expect("all are well"),
+                    _ => {}
+                }
+                let written = match kind {
+                    "conditional put" => client.put_if(KEY, 100, Condition::Present).await,
+                    _ => client.put(KEY, 100).await,
+                };
+                written.expect("a quorum is there");
+                expect_a_later_second(&stage, old_ms).await;
+                expect_no_future_date(&stage, KEY).await;
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn a_date_that_was_crowded_out_is_not_shared_as_the_clocks_reach_it() {
+    holds(async |stage| {
+        let old_ms = put_ahead(&stage, 60_000).await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        // Just enough to crowd out that one, which is then the bound.
+        for name in many_names("later") {
+            put_and_delete(&stage, [name], TEN_MINUTES_MS).await;
+            let notes = date_notes(&stage, B).await;
+            if notes.iter().all(|(_, it)| it.version.counter != old_ms / 1000) {
+                break;
+            }
+        }
+        restart_members(&stage).await?;
+        until_clocks_reach(&stage, old_ms, 100).await;
         stage.put().await?;
         expect_a_later_second(&stage, old_ms).await;
         Ok(())

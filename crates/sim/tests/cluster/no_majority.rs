@@ -140,6 +140,8 @@ async fn end_a_move_unratified(stage: &Stage) -> Result<[Hold; 6], Violation> {
 #[test]
 fn a_get_that_is_writing_back_to_a_silent_member_goes_on_once_the_end_of_a_move_is_ratified() {
     holds(async |stage| {
+        // D does not see the key get its date, so within that second the put would wait.
+        sleep(ms(1000)).await;
         let unratified = end_a_move_unratified(&stage).await?;
         let _lost = stage.hold(WRITER, [B], "Commit");
         assert!(stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 100).await.is_err());
