@@ -12,7 +12,7 @@
 //! coordinator | replica      the two sides of the protocol, which know nothing of each other
 //! restore, body, retry       what both use
 //! node                       the map, the way to peers, shared memory
-//! follower, message, policy, jobs, env, ...
+//! follower, message, policy, jobs, env, sender, ...
 //! ```
 
 mod api;
@@ -37,6 +37,7 @@ mod replica;
 mod restore;
 mod retry;
 mod route;
+mod sender;
 mod server;
 #[cfg(test)]
 mod tests;
@@ -56,6 +57,7 @@ pub use node::{ClusterTime, Node};
 pub use policy::{Budget, Share};
 pub use replica::Replica;
 pub use restore::{Archive, FlushCounts, RestoreGuard, found};
+pub use sender::Sender;
 pub use upkeep::{
     Diagnosis, DiskSpec, DiskState, Format, Host, Operation, Readiness, Setup, StartError, Unready,
     read_label,

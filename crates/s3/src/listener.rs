@@ -89,8 +89,9 @@ impl Listener {
                 }
                 Some(socket) = arrivals.next() => {
                     let (stopper, stopped) = oneshot::channel();
+                    let sender = socket.sender();
                     let task = attend(socket, tls.clone(), handler.clone(), limits, stopped);
-                    stoppers.insert(connections.spawn(task).id(), stopper);
+                    stoppers.insert(connections.spawn(sender.scope(task)).id(), stopper);
                 }
             }
         }
@@ -177,7 +178,7 @@ async fn converse(
         .max_header_size(MAX_HEAD_BYTES)
         .max_buf_size(BUFFER_BYTES)
         // A client that has finished sending still gets its answer, and a commit is never
-        // dropped halfway because its client left.
+        // dropped halfway because its client left. A write asks its `Sender` before it commits.
         .half_close(true);
     let service = service_fn(|request| {
         handler.answer(request, account).map(|mut response| {

@@ -9,6 +9,7 @@ import contextlib
 import os
 import random
 import re
+import select
 import socket
 from urllib.parse import parse_qsl, quote, urlencode, urlsplit
 
@@ -102,7 +103,7 @@ class Vandal(random.Random):
         return Signed(method, f"{path}?{urlencode(query, quote_via=quote)}", body, headers)
 
     def request(self, scene, specimens):
-        """Where to send it, its bytes, and whether it is a stranger's."""
+        """Where to send it, its bytes, whether it is framed right, and whether it is a stranger's."""
         kind, path = self.randrange(10), f"/{scene.names[0]}/key"
         if kind == 0:
             chunks = [self.randbytes(self.choice([1, 10, 9000])) for _ in range(self.randrange(3))]
@@ -120,17 +121,20 @@ class Vandal(random.Random):
         if kind == 4:
             del request.headers["Authorization"]
         wire = request.head() + request.body
-        return request.address, self.damage(wire) if kind in (1, 2) else wire, kind == 4
+        is_whole = kind not in (1, 2)
+        return request.address, wire if is_whole else self.damage(wire), is_whole, kind == 4
 
 
 PRESIGNERS = [client(config=Config(signature_version=version)) for version in ("s3", "s3v4")]
 
 
-def exchange(address, wire):
+def exchange(address, wire, is_whole):
     """The status of the answer, or None if the connection was closed without one."""
     with socket.create_connection(address, 120) as connection:
         try:
             connection.sendall(wire)
+            # A write is given up if its sender has hung up, but a damaged request may lack its end.
+            select.select([connection], [], [], 10 if is_whole else 0.05)
             connection.shutdown(socket.SHUT_WR)
             answer = b"".join(iter(lambda: connection.recv(MIB), b""))
         except TimeoutError:
@@ -152,9 +156,9 @@ class Fuzz(BucketTest):
                     if count % 50 == 0:
                         scene = Scene(vandal.choice(["private", "public-read"]))
                         originals = specimens(scene)
-                    address, wire, is_unsigned = vandal.request(scene, originals)
+                    address, wire, is_whole, is_unsigned = vandal.request(scene, originals)
                     try:
-                        status = exchange(address, wire)
+                        status = exchange(address, wire, is_whole)
                     except ConnectionRefusedError:
                         self.fail(f"seed {seed} ended the node, with {last[:2000]}")
                     self.assertNotEqual(status, 500, f"seed {seed}: {wire[:2000]}")

@@ -14,8 +14,8 @@ from wire import Answer, Signed
 
 
 @contextlib.contextmanager
-def without_a_quorum():
-    pids = [int(Path(node["pid_file"]).read_text()) for node in CLUSTER["nodes"][1:]]
+def paused(nodes):
+    pids = [int(Path(node["pid_file"]).read_text()) for node in nodes]
     try:
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
@@ -25,6 +25,10 @@ def without_a_quorum():
     finally:
         for pid in pids:
             os.kill(pid, signal.SIGCONT)
+
+
+def without_a_quorum():
+    return paused(CLUSTER["nodes"][1:])
 
 
 class LongCopy(BucketTest):

@@ -104,6 +104,18 @@ fn a_client_hears_from_a_long_copy_before_it_ends() {
 }
 
 #[test]
+fn a_write_whose_sender_has_hung_up_undoes_no_later_one() {
+    run("hang_ups.HangUps", &cluster(&[]));
+    run("hang_ups.HangUps", &cluster(&["--tls"]));
+}
+
+#[test]
+#[should_panic(expected = "is not true : the abandoned delete undid the put")]
+fn known_issue_a_write_whose_hang_up_has_not_arrived_undoes_a_later_one() {
+    run("hang_ups.Unheard", &cluster(&[]));
+}
+
+#[test]
 fn a_copy_whose_condition_fails_moves_no_bytes() {
     run("long_copy.NoRoomForACopy", &cluster(&["--disks", "1", "--disk-size", "256MiB"]));
 }

@@ -64,8 +64,10 @@ class Request:
         return connection
 
     def send(self, body_bytes=None):
+        """With `body_bytes`, it says after so many that no more will come."""
         with self.begin(body_bytes) as connection:
-            connection.shutdown(socket.SHUT_WR)
+            if body_bytes is not None:
+                connection.shutdown(socket.SHUT_WR)
             return Answer(connection, self.method)
 
 

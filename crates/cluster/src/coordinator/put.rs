@@ -14,6 +14,7 @@ use super::claim::{Claim, Write};
 use super::commit::Resend;
 use super::conditional::next_step;
 use super::put_stream::PutStream;
+use super::reserve::Author;
 use crate::key::{self, Kind, Parsed, Tagged};
 use crate::message::{Content, EntryFor, Source, length};
 use crate::policy::Share;
@@ -58,8 +59,10 @@ impl Coordinator {
         Ok(self.write(&key, Content::Tombstone, 0).await?.0)
     }
 
+    /// Deletes what no client can write again, so it goes on even if the request's sender has left.
     pub(crate) async fn erase(self: &Arc<Self>, key: &Key) -> Result<(), Error> {
-        self.write(key, Content::Tombstone, 0).await.map(drop)
+        let (version, _) = self.choose_version(key, Author::Plain).await?;
+        self.commit(key, version, &Content::Tombstone, 0, Resend::of_plain_write(key)).await
     }
 
     /// Deletes `reviewed` and nothing from `spared` on, however late the delete arrives.

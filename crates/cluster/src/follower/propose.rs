@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use super::{FIRST_RETRY, Follower, LONGEST_RETRY};
+use crate::Sender;
 use crate::message::Verdicts;
 use crate::policy::Backoff;
 
@@ -44,11 +45,17 @@ struct Proposal {
     changes: Vec<Change>,
     /// If there is one, the changes stand or fall together.
     condition: Option<Condition>,
+    /// The client whose changes these are.
+    sender: Option<Sender>,
     answer: oneshot::Sender<Result<Verdicts, Error>>,
 }
 
 impl Proposal {
     fn amend(&self, next: &mut Map) -> Verdicts {
+        // The swap succeeds only on this map, so it replaces nothing that follows a later hang-up.
+        if self.sender.as_ref().is_some_and(Sender::has_left) {
+            return vec![Err(Refusal::Overtaken); self.changes.len()];
+        }
         let amend = |map: &mut Map| self.changes.iter().map(|it| map.amend(it)).collect();
         let Some(condition) = &self.condition else { return amend(next) };
         let mut trial = next.clone();
@@ -150,8 +157,11 @@ impl Follower {
         }
         let (answer, answered) = oneshot::channel();
         let Queues { own, clients } = &self.proposals;
-        let queue = if changes.iter().all(Change::is_a_clients) { clients } else { own };
-        queue.waiting.lock().push_back(Proposal { changes, condition, answer });
+        let (queue, sender) = match changes.iter().all(Change::is_a_clients) {
+            true => (clients, Sender::current()),
+            false => (own, None),
+        };
+        queue.waiting.lock().push_back(Proposal { changes, condition, sender, answer });
         queue.arrived.notify_one();
         answered.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
     }

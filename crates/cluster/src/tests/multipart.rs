@@ -9,18 +9,27 @@ use crate::key::{self, Kind};
 use crate::{ByteRange, Config, Error, ListQuery, ObjectInfo, UploadId, Veto};
 
 impl Stage {
-    async fn begin(&self, name: &str) -> UploadId {
+    pub(super) async fn begin(&self, name: &str) -> UploadId {
         self.client.create_upload(&self.bucket, name, "metadata".into()).await.unwrap()
     }
 
-    async fn put_part(&self, id: UploadId, number: u16, bytes: Bytes) -> Result<ObjectInfo, Error> {
+    pub(super) async fn put_part(
+        &self,
+        id: UploadId,
+        number: u16,
+        bytes: Bytes,
+    ) -> Result<ObjectInfo, Error> {
         let mut put =
             self.client.put_part(&self.bucket, "k", id, number, bytes.len() as u64).await?;
         put.write(bytes).await?;
         put.commit([number as u8; 16], Bytes::new()).await
     }
 
-    async fn complete(&self, id: UploadId, numbers: &[u16]) -> Result<ObjectInfo, Error> {
+    pub(super) async fn complete(
+        &self,
+        id: UploadId,
+        numbers: &[u16],
+    ) -> Result<ObjectInfo, Error> {
         let parts: Vec<_> = numbers.iter().map(|&number| (number, [number as u8; 16])).collect();
         let metadata = self.client.upload_metadata(&self.bucket, "k", id).await?;
         self.client

@@ -7,10 +7,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use bytes::BufMut;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::retry_on_intr;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use cairn_cluster::Share;
+use cairn_cluster::{Sender, Share};
 
 use super::connection::FREE_HEAD_BYTES;
 use super::{BUFFER_BYTES, Charge, Connection, Resource};
@@ -23,7 +26,8 @@ enum Direction {
 
 /// It must stay with one task. Dropping it closes the account.
 pub struct Socket {
-    stream: TcpStream,
+    /// Shared with its [`Sender`].
+    stream: Arc<Mutex<TcpStream>>,
     connection: Arc<Connection>,
     /// By [`Direction`]: whether the last attempt found the client not ready.
     is_blocked: [bool; 2],
@@ -43,7 +47,7 @@ impl Socket {
         let mut place = connection.clients.pool(Resource::Connections).budget.share();
         place.resize(1);
         Self {
-            stream,
+            stream: Arc::new(stream.into()),
             buffer_bytes: FREE_HEAD_BYTES as usize,
             buffers: Charge::new(&connection),
             last_word_bytes: FREE_HEAD_BYTES as usize,
@@ -57,6 +61,12 @@ impl Socket {
 
     pub fn connection(&self) -> &Arc<Connection> {
         &self.connection
+    }
+
+    /// Its client, who has left once this is closed at either end.
+    pub fn sender(&self) -> Sender {
+        let stream = Arc::downgrade(&self.stream);
+        Sender::new(move || stream.upgrade().is_some_and(|stream| is_open(&stream.lock())))
     }
 
     /// Reads until the client stops sending. That takes no memory for bodies, so call it only when
@@ -82,7 +92,7 @@ impl Socket {
         if connection.is_cut_off() || (is_leaving && !may_answer) {
             return Poll::Ready(Err(no_room()));
         }
-        let outcome = io(Pin::new(&mut self.stream), context);
+        let outcome = io(Pin::new(&mut *self.stream.lock()), context);
         match outcome {
             Poll::Pending if is_leaving => return Poll::Ready(Err(no_room())),
             Poll::Ready(Ok(bytes)) if is_leaving => {
@@ -103,6 +113,12 @@ impl Socket {
         }
         outcome
     }
+}
+
+/// Asks the kernel, which knows of a FIN or a reset even if it lies behind bytes that are unread.
+fn is_open(stream: &TcpStream) -> bool {
+    let mut ends = [PollFd::new(stream, PollFlags::RDHUP)];
+    retry_on_intr(|| poll(&mut ends, Some(&Timespec::default()))) == Ok(0)
 }
 
 fn no_room() -> io::Error {
@@ -161,14 +177,14 @@ impl AsyncWrite for Socket {
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        self.stream.lock().is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.lock()).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.lock()).poll_shutdown(context)
     }
 }

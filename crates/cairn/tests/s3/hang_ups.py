@@ -1,0 +1,76 @@
+"""A client or a proxy gives up on a paused node, and goes on through another."""
+
+import socket
+import ssl
+
+from long_copy import paused
+from support import CLUSTER, BucketTest
+from wire import Answer, Form, Signed
+
+
+def deliver(request):
+    """A connection that has its handshake behind it, and a function that sends the request."""
+    connection = socket.create_connection(request.address, 120)
+    if authority := CLUSTER.get("authority_file"):
+        context = ssl.create_default_context(cafile=authority)
+        connection = context.wrap_socket(connection, server_hostname=request.address[0])
+    return connection, lambda: connection.sendall(request.head() + request.body)
+
+
+class HangUps(BucketTest):
+    def test_every_kind_of_write(self):
+        at = lambda key: f"/{self.bucket}/{key}"
+        source = lambda key: {"x-amz-copy-source": at(key), "x-amz-metadata-directive": "REPLACE"}
+        upload, parts = self.upload_one_part("complete", b"abandoned")
+        listed = f"<PartNumber>1</PartNumber><ETag>{parts['MultipartUpload']['Parts'][0]['ETag']}</ETag>"
+        listed = f"<CompleteMultipartUpload><Part>{listed}</Part></CompleteMultipartUpload>"
+        batch = b"<Delete><Object><Key>batch</Key></Object></Delete>"
+        writes = {
+            "batch": Signed("POST", f"/{self.bucket}?delete", batch),
+            "put": Signed("PUT", at("put"), b"abandoned"),
+            "put-if": Signed("PUT", at("put-if"), b"abandoned", {"If-Match": "*"}),
+            "delete": Signed("DELETE", at("delete")),
+            "delete-if": Signed("DELETE", at("delete-if"), headers={"If-Match": "*"}),
+            "copy": Signed("PUT", at("copy"), headers=source("source")),
+            "itself": Signed("PUT", at("itself"), headers=source("itself")),
+            "untag": Signed("DELETE", at("untag?tagging")),
+            "form": Form(self.s3.generate_presigned_post(self.bucket, "form")),
+            "complete": Signed(
+                "POST", at(f"complete?uploadId={upload['UploadId']}"), listed.encode()
+            ),
+        }
+        for key in [*writes, "source"]:
+            self.put(key, b"earlier")
+        public = Signed("PUT", f"/{self.bucket}?acl", headers={"x-amz-acl": "public-read"})
+        lines = [deliver(request) for request in [*writes.values(), public]]
+        with paused(CLUSTER["nodes"][:1]):
+            for connection, send in lines:
+                send()
+                # The same FIN as `close` sends, but the answer shows when the node has finished.
+                socket.socket.shutdown(connection, socket.SHUT_WR)
+            for key in writes:
+                self.second.put_object(
+                    **self.at(key), Body=b"later", Tagging="a=b", ContentType="text/later"
+                )
+        statuses = [Answer(connection, "PUT").status for connection, _ in lines]
+        for key in writes:
+            with self.subTest(key):
+                self.assert_holds(key, b"later")
+                self.assert_has(self.second.head_object(**self.at(key)), {"ContentType": "text/later"})
+                self.assertTrue(self.second.get_object_tagging(**self.at(key))["TagSet"])
+        self.assertEqual(len(self.second.get_bucket_acl(Bucket=self.bucket)["Grants"]), 1)
+        # A batch has its errors in its body.
+        self.assertEqual(statuses, [200] + [503] * (len(lines) - 1))
+        # A client that has timed out can still complete its upload.
+        self.second.complete_multipart_upload(**upload, **parts)
+        self.assert_holds("complete", b"abandoned")
+
+
+class Unheard(BucketTest):
+    def test_a_proxy_gives_up_and_its_fin_does_not_arrive(self):
+        connection, send = deliver(Signed("DELETE", f"/{self.bucket}/key"))
+        with paused(CLUSTER["nodes"][:1]):
+            send()
+            self.second.put_object(**self.at("key"), Body=b"later")
+        Answer(connection, "DELETE")
+        self.assertTrue(self.keys(), "the abandoned delete undid the put")

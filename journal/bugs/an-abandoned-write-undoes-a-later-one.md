@@ -1,0 +1,51 @@
+# A write whose sender has hung up undoes a later one
+
+Kind: lost data. Status: partly fixed. Found by: a tester, with real clients behind nginx.
+
+## How it showed
+
+A node was paused. nginx timed out on a delete, closed the connection, and repeated it at another node. The client got 204, and put the key again. When the first node resumed,
+it carried out the delete, and the put was gone: 15 keys of 15. With no fault, a copy of 600 MiB outlasted the proxy's timeout, and replaced a put that followed the 504.
+A checker then showed it for puts, deletes, conditional deletes, tags and copies.
+
+## Cause
+
+A write was bounded only by its answer. The node never looked whether its client had left, and chose a fresh version however late it was.
+The checks talk to nodes directly, and let a write with no answer take effect at any time.
+
+## Fix
+
+Each connection's task has a `Sender` (`cluster/src/sender.rs`), which asks the kernel whether the socket has had a FIN or a reset. That works under TLS, and behind bytes that are unread.
+A write asks *after* each step that fixes its place, and gives up with 503 if its sender has left. If the sender was still there, whatever begins after the hang-up finds that place taken.
+
+| What | When it asks |
+|---|---|
+| A put, copy, form, delete, part or new upload | After its version is reserved. For an object, again after each renewal in a new epoch, as a conditional write may have fenced it off |
+| A conditional write, tags, a copy onto itself, a completion, an abort | Before each proposal, when it has its ballot and its version. Again if its version is lifted above a floor |
+| A change of a bucket | In each try, after it has read the map that its swap depends on |
+
+Nothing is dropped halfway. Each of these is a place where the write could already fail. A completion that gives up before its proposal leaves no claim, so its upload is open and can be completed again.
+One that has passed that point goes on, and a repeat is told its result. Clearing up after an upload does not ask.
+
+## Test
+
+`cluster/src/tests/hang_ups.rs` pauses a write at each of its steps, hangs up, and writes again. `a_write_whose_sender_has_hung_up_undoes_no_later_one` does it to a real process, with and without TLS.
+
+## Cost
+
+- One `poll` and one uncontended lock for each write, and such a lock for each read or write of a socket. It was not timed.
+- A client that shuts down its sending side and then waits gets 503 for a write. A node cannot tell that from a close. Two helpers of our own tests did so; no client that we test with does.
+- A copy or a completion whose client always gives up before it has its version now never happens. Before, it happened unseen. Such a client needs a longer timeout.
+- A removal of a bucket that is abandoned halfway leaves it closed, as a crash would, until the next write has waited and opened it.
+
+## What is left
+
+The node may have the request and not the hang-up. The FIN is lost or late, as when a cut link heals and the request is sent again ahead of it. Or a proxy answers 504 and keeps its connection open,
+or ends only the TLS session. The write can then replace one that began after its client gave up. Test: `known_issue_a_write_whose_hang_up_has_not_arrived_undoes_a_later_one`.
+
+No node can prevent that. Take two runs. In one, a client sends a delete, gives up, and then puts the key. In the other, the delete is slow and its client waits, while a second client with the same access key puts.
+Until the FIN arrives, every node receives the same bytes at the same times in both. So a node that refuses the delete in the first refuses it in the second, and no wait is long enough, as a FIN can be later still.
+It would have to refuse every write that another may have overtaken on the way, and a request does not say when it was sent: a signature's date is in whole seconds by the client's clock, may be 15 minutes off, and in a presigned URL may be a week old.
+A deadline on that date would narrow the gap and not close it, and would refuse clients whose clocks S3 accepts. Only the client can close it, by sending `If-Match` or `If-None-Match`.
+
+Operators' changes of keys and rights on the admin port do not ask for their sender.
