@@ -104,11 +104,13 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A download that is resumed with a date in `If-Range` is a mix of two objects](if-range-with-a-date-mixes-two-objects.md) | fixed |
 | [Some unusual requests are neither honoured nor rightly refused](unusual-requests-are-half-honoured.md) | fixed |
 | [A misspelled part is left out of its object, and three more unusual requests](elements-under-the-root-are-skipped.md) | fixed |
+| [Empty headers and a form's second file are passed over, and some harmless requests are refused](empty-headers-and-second-files.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
 | Bug | Status |
 |---|---|
+| [A download that is read very slowly is cut off](a-slow-reader-is-cut-off.md) | **open** |
 | [Clients that pause in mid-put make a healthy disk refuse everybody](paused-puts-stall-a-disk.md) | fixed |
 | [A write that waits for its bucket to reopen stops its node from saving the map, for ever](a-waiting-write-holds-the-archive.md) | fixed |
 | [`accept-survivors` is refused for as long as `replace` keeps being tried on a damaged disk](a-damaged-disk-is-examined-twice.md) | fixed |

@@ -84,7 +84,7 @@ impl Handler for Frontend {
             Err(error) => (refusal(error), false),
         };
         if !operation.is_some_and(Operation::returns_object) {
-            escape_carriage_returns(response.body_mut());
+            escape_controls(response.body_mut());
             if response.status().is_success()
                 && let Err(error) = charge_for_xml(response.body_mut(), charge, is_get, connection)
             {
@@ -246,11 +246,19 @@ fn late_xml(
     response.body_mut().take_bytes().unwrap_or_default()
 }
 
-/// `s3s` writes them into XML as they are, and a parser then reads a line feed: another key.
-fn escape_carriage_returns(body: &mut Body) {
-    if let Some(xml) = body.bytes().filter(|xml| xml.contains(&b'\r')) {
-        *body = String::from_utf8_lossy(&xml).replace('\r', "&#13;").into();
+/// `s3s` writes them into XML as they are. A parser reads a carriage return as a line feed, which
+/// makes another key. XML 1.0 has no way to write the others, but Amazon's S3 too sends references.
+fn escape_controls(body: &mut Body) {
+    let is_control = |byte: u8| byte < b' ' && !matches!(byte, b'\t' | b'\n');
+    let Some(xml) = body.bytes().filter(|xml| xml.iter().copied().any(is_control)) else { return };
+    let mut escaped = Vec::with_capacity(xml.len());
+    for &byte in &xml {
+        match is_control(byte) {
+            true => escaped.extend(format!("&#{byte};").bytes()),
+            false => escaped.push(byte),
+        }
     }
+    *body = escaped.into();
 }
 
 /// A message may repeat what a stranger sent, at several times its length.

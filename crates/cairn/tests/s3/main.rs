@@ -189,6 +189,12 @@ fn known_issue_a_chosen_file_name_adds_an_override_to_a_version_2_url() {
 }
 
 #[test]
+#[should_panic(expected = "AssertionError: a steady reader was cut off")]
+fn known_issue_a_download_that_is_read_very_slowly_is_cut_off() {
+    run("slow_reader", &cluster(&["--set", "s3.stall_timeout_s=2"]));
+}
+
+#[test]
 fn no_intruder_gets_in() {
     run("intruders", &cluster(&[]));
 }

@@ -64,7 +64,50 @@ class Xml(BucketTest):
         self.assertEqual(Signed("PUT", f"/{self.bucket}?acl", xml).send().outcome, MALFORMED)
 
 
+class Headers(BucketTest):
+    def test_one_that_is_empty_or_would_be_misread_is_refused(self):
+        self.put("source")
+        path, source = f"/{self.bucket}/key", {"x-amz-copy-source": f"{self.bucket}/source"}
+        upload, parts = self.upload_one_part("key", b"1")
+        in_upload, tag = f"{path}?uploadId={upload['UploadId']}", parts["MultipartUpload"]["Parts"][0]["ETag"]
+        listed = f"<Part><PartNumber>1</PartNumber><ETag>{tag}</ETag></Part>"
+        listed = f"<CompleteMultipartUpload>{listed}</CompleteMultipartUpload>".encode()
+        for status, request in [
+            (400, Signed("PUT", f"{in_upload}&partNumber=2", b"", source | {"x-amz-copy-source-range": ""})),
+            (400, Signed("PUT", path, b"", source | {"x-amz-metadata-directive": ""})),
+            (501, Signed("PUT", path, b"", source | {"Range": "bytes=1-3"})),
+            (501, Signed("PUT", path, b"new", {"Range": "bytes=1-3"})),
+            (400, Signed("POST", in_upload, listed, {"x-amz-mp-object-size": "1e3"})),
+            (400, Signed("POST", in_upload, listed, {"x-amz-mp-object-size": ""})),
+        ]:
+            with self.subTest(request.head()):
+                self.assertEqual(request.send().status, status)
+        self.assertEqual(self.keys(), ["source"])
+
+    def test_one_in_a_query_may_have_capitals(self):
+        self.assertEqual(Signed("PUT", f"/{self.bucket}/key?Content-Type=a%2Fb").send().status, 200)
+        self.assertEqual(self.s3.head_object(**self.at("key"))["ContentType"], "a/b")
+
+    def test_an_upload_may_ask_for_the_metadata_that_it_brings(self):
+        for directive, status in ("REPLACE", 200), ("COPY", 501):
+            headers = {"x-amz-metadata-directive": directive}
+            request = Signed("POST", f"/{self.bucket}/key?uploads", headers=headers)
+            self.assertEqual(request.send().status, status)
+
+
+class Forms(BucketTest):
+    def test_a_second_file_is_refused_unless_none_was_chosen(self):
+        for filename, outcome, keys in ("two", (400, "InvalidArgument"), []), ("", (204, None), ["key"]):
+            after = {f'file"; filename="{filename}': filename}
+            form = Form(self.s3.generate_presigned_post(self.bucket, "key"), after=after)
+            self.assertEqual((form.send().outcome, self.keys()), (outcome, keys))
+
+
 class Text(BucketTest):
+    def test_a_control_character_is_listed_as_a_reference(self):
+        self.put("a\0\1\r\tb")
+        self.assertIn(b"<Key>a&#0;&#1;&#13;\tb</Key>", Signed("GET", f"/{self.bucket}").send().body)
+
     def test_a_tag_that_is_not_utf_8_is_refused(self):
         self.assert_fails("InvalidTag", self.put, "key", Tagging="a=%E9t%E9")
 

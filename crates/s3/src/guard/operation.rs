@@ -336,8 +336,7 @@ impl Operation {
         for name in headers.keys().filter(|name| has_one_value(name.as_str())) {
             let mut values = headers.get_all(name).iter();
             let text = values.next().and_then(|value| value.to_str().ok());
-            let is_readable = |text| !is_strict_date(name.as_str()) || text::date(text).is_some();
-            if values.next().is_some() || !text.is_some_and(is_readable) {
+            if values.next().is_some() || !text.is_some_and(|it| is_readable(name.as_str(), it)) {
                 return Err(s3_error!(InvalidArgument, "send {name} once, and well formed"));
             }
         }
@@ -362,7 +361,10 @@ impl Operation {
     }
 
     fn knows_header(&self, name: &str, value: &[u8]) -> bool {
-        if !(is_extension(name) || name.starts_with("if-") || name == "content-range") {
+        if name == "range" {
+            // Its sender would expect only those bytes to be written.
+            return !matches!(self.input, Input::Payload | Input::Source);
+        } else if !(is_extension(name) || name.starts_with("if-") || name == "content-range") {
             return true;
         }
         let has_body = matches!(self.input, Input::Payload | Input::Xml | Input::PartList);
@@ -377,6 +379,9 @@ impl Operation {
                 matches!(value, b"private" | b"bucket-owner-full-control")
             }
             "x-amz-storage-class" => value == b"STANDARD",
+            "x-amz-metadata-directive" if self.name == "CreateMultipartUpload" => {
+                value == b"REPLACE"
+            }
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
             "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
             "x-amz-sdk-checksum-algorithm" => is_algorithm(),
@@ -405,9 +410,15 @@ fn has_one_value(header: &str) -> bool {
         || ["content-md5", "host"].contains(&header)
 }
 
-/// HTTP has a server ignore a bad `If-Modified-Since`, which only costs its sender a download.
-fn is_strict_date(header: &str) -> bool {
-    header.ends_with("modified-since") && header != "if-modified-since"
+/// `s3s` takes an empty header for none, and reads only the leading digits of a number.
+fn is_readable(header: &str, value: &str) -> bool {
+    match header {
+        // HTTP has a server ignore a bad one, which only costs its sender a download.
+        "if-modified-since" => true,
+        "x-amz-mp-object-size" => value.parse::<i64>().is_ok(),
+        _ if header.ends_with("modified-since") => text::date(value).is_some(),
+        _ => !(is_extension(header) && value.is_empty()),
+    }
 }
 
 /// Whether a header is one of S3's or ours. Those change what a request does, so they must be signed.

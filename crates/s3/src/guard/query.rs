@@ -52,8 +52,8 @@ impl Query {
     /// refused like any other.
     pub fn restore_headers(&mut self, headers: &mut HeaderMap) -> S3Result<()> {
         let is_header = |(name, _): &mut (String, String)| {
-            is_extension(&name.to_ascii_lowercase())
-                || ["content-md5", "content-type"].contains(&name.as_str())
+            let name = name.to_ascii_lowercase();
+            is_extension(&name) || ["content-md5", "content-type"].contains(&name.as_str())
         };
         for (name, value) in self.parameters.extract_if(.., is_header) {
             let (Ok(name), Ok(value)) =

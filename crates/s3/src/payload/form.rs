@@ -50,11 +50,23 @@ impl Boundary {
         }
     }
 
-    /// The file, out of all of a form's [`Rest`]. As in S3, the fields after it mean nothing.
+    /// The file, out of all of a form's [`Rest`]. As in S3, the fields after it mean nothing, and a
+    /// second file is refused.
     pub fn file_in(&self, rest: &Bytes) -> S3Result<Bytes> {
         let is_closed = rest.trim_ascii_end().ends_with(&[&self.0[..], b"--"].concat());
         let end = memmem::find(rest, &self.0).filter(|_| is_closed);
-        Ok(rest.slice(..end.ok_or_else(malformed)?))
+        let end = end.ok_or_else(malformed)?;
+        let mut starts = memmem::find_iter(&rest[end..], &self.0).map(|at| end + at).peekable();
+        while let (Some(start), Some(&next)) = (starts.next(), starts.peek()) {
+            let field = &rest[start..next];
+            let head = &field[..memmem::find(field, b"\r\n\r\n").unwrap_or(field.len())];
+            if parameter(disposition(&String::from_utf8_lossy(head)), "filename")
+                .is_some_and(|name| !name.is_empty())
+            {
+                return Err(s3_error!(InvalidArgument, "a form takes exactly one file"));
+            }
+        }
+        Ok(rest.slice(..end))
     }
 }
 
@@ -89,10 +101,7 @@ impl Form {
         take_until(&boundary.0)?;
         let mut fields = Fields::new();
         let filename = loop {
-            let is_disposition =
-                |line: &&str| line.to_ascii_lowercase().starts_with("content-disposition:");
-            let disposition =
-                take_until(b"\r\n\r\n")?.lines().find(is_disposition).unwrap_or_default();
+            let disposition = disposition(take_until(b"\r\n\r\n")?);
             let name = parameter(disposition, "name").ok_or_else(malformed)?.to_ascii_lowercase();
             if name == "file" {
                 let path = parameter(disposition, "filename").unwrap_or_default();
@@ -135,6 +144,12 @@ impl Rest {
             });
         Ok((pieces.boxed(), file_bytes))
     }
+}
+
+/// The line of a field's head that names it.
+fn disposition(head: &str) -> &str {
+    let is_it = |line: &&str| line.to_ascii_lowercase().starts_with("content-disposition:");
+    head.lines().find(is_it).unwrap_or_default()
 }
 
 /// The value of `name` in the likes of `form-data; name="file"; filename="a;b"`.
