@@ -27,20 +27,23 @@ A write asks *after* each step that fixes its place, and gives up with 503 if it
 Nothing is dropped halfway. Each of these is a place where the write could already fail. A completion that gives up before its proposal leaves no claim, so its upload is open and can be completed again.
 One that has passed that point goes on, and a repeat is told its result. Clearing up after an upload does not ask.
 
+That alone did not cure a cut link: 10 keys of 15 were still lost. When it heals, the client's kernel sends the request again, and holds the FIN back until that is acknowledged, while the node's kernel
+delays its acknowledgement to send it with the answer. So a write is now acknowledged at once (`TCP_QUICKACK`). On loopback, none of 45 keys was then lost. It stays a race between the FIN and the reservation.
+
 ## Test
 
 `cluster/src/tests/hang_ups.rs` pauses a write at each of its steps, hangs up, and writes again. `a_write_whose_sender_has_hung_up_undoes_no_later_one` does it to a real process, with and without TLS.
 
 ## Cost
 
-- One `poll` and one uncontended lock for each write, and such a lock for each read or write of a socket. It was not timed.
+- Two system calls and one bare TCP segment for each write, and an uncontended lock for each use of a socket. It was not timed.
 - A client that shuts down its sending side and then waits gets 503 for a write. A node cannot tell that from a close. Two helpers of our own tests did so; no client that we test with does.
 - A copy or a completion whose client always gives up before it has its version now never happens. Before, it happened unseen. Such a client needs a longer timeout.
 - A removal of a bucket that is abandoned halfway leaves it closed, as a crash would, until the next write has waited and opened it.
 
 ## What is left
 
-The node may have the request and not the hang-up. The FIN is lost or late, as when a cut link heals and the request is sent again ahead of it. Or a proxy answers 504 and keeps its connection open,
+The node may have the request and not the hang-up. The FIN is lost or late, as when a cut link heals and the client is further away than the other nodes. Or a proxy answers 504 and keeps its connection open,
 or ends only the TLS session. The write can then replace one that began after its client gave up. Test: `known_issue_a_write_whose_hang_up_has_not_arrived_undoes_a_later_one`.
 
 No node can prevent that. Take two runs. In one, a client sends a delete, gives up, and then puts the key. In the other, the delete is slow and its client waits, while a second client with the same access key puts.

@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_cluster::Sender;
 use futures::{FutureExt, StreamExt, stream};
 use hyper::body::{Body, Incoming};
 use hyper::header::{CONNECTION, HeaderValue};
@@ -24,7 +25,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::clients::{
-    BUFFER_BYTES, CLOSING_PAUSE, Clients, Connection, FULL_PAUSE, Full, Limits, Socket,
+    BUFFER_BYTES, CLOSING_PAUSE, Clients, Connection, FULL_PAUSE, Full, Limits, Peer, Socket,
 };
 
 /// How long requests that are running get to finish when the server stops.
@@ -83,17 +84,18 @@ impl Listener {
         let mut stoppers = HashMap::new();
         loop {
             tokio::select! {
-                () = &mut stop => break,
-                Some(ended) = connections.join_next_with_id() => {
-                    stoppers.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
-                }
-                Some(socket) = arrivals.next() => {
-                    let (stopper, stopped) = oneshot::channel();
-                    let sender = socket.sender();
-                    let task = attend(socket, tls.clone(), handler.clone(), limits, stopped);
-                    stoppers.insert(connections.spawn(sender.scope(task)).id(), stopper);
-                }
-            }
+                            () = &mut stop => break,
+                            Some(ended) = connections.join_next_with_id() => {
+                                stoppers.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+                            }
+                            Some(socket) = arrivals.next() => {
+                                let (stopper, stopped) = oneshot::channel();
+                                let peer = socket.peer();
+            let sender = Sender::new(move || peer.is_connected());
+                                let task = attend(socket, tls.clone(), handler.clone(), limits, stopped);
+                                stoppers.insert(connections.spawn(sender.scope(task)).id(), stopper);
+                            }
+                        }
         }
         drop((arrivals, stoppers));
         let _ = timeout(GRACE, async { while connections.join_next().await.is_some() {} }).await;
@@ -140,14 +142,14 @@ async fn attend(
     limits: Limits,
     mut stopped: Stopped,
 ) {
-    let account = socket.connection().clone();
+    let (account, peer) = (socket.connection().clone(), socket.peer());
     let lingers = match tls {
-        None => converse(&mut socket, &*handler, &account, limits, &mut stopped).await,
+        None => converse(&mut socket, &*handler, &account, &peer, limits, &mut stopped).await,
         // Boxed, so that a plain connection does not carry the room for this.
         Some(tls) => {
             Box::pin(async {
                 let stream = timeout(limits.stall, tls.accept(&mut socket)).await??;
-                converse(stream, &*handler, &account, limits, &mut stopped).await
+                converse(stream, &*handler, &account, &peer, limits, &mut stopped).await
             })
             .await
         }
@@ -169,6 +171,7 @@ async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     handler: &impl Handler,
     account: &Arc<Connection>,
+    peer: &Peer,
     limits: Limits,
     stopped: &mut Stopped,
 ) -> io::Result<bool> {
@@ -180,7 +183,10 @@ async fn converse(
         // A client that has finished sending still gets its answer, and a commit is never
         // dropped halfway because its client left. A write asks its `Sender` before it commits.
         .half_close(true);
-    let service = service_fn(|request| {
+    let service = service_fn(|request: Request<Incoming>| {
+        if !request.method().is_safe() {
+            peer.acknowledge();
+        }
         handler.answer(request, account).map(|mut response| {
             account.answered();
             if account.should_close() {

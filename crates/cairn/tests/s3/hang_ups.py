@@ -2,6 +2,7 @@
 
 import socket
 import ssl
+import struct
 
 from long_copy import paused
 from support import CLUSTER, BucketTest
@@ -64,6 +65,22 @@ class HangUps(BucketTest):
         # A client that has timed out can still complete its upload.
         self.second.complete_multipart_upload(**upload, **parts)
         self.assert_holds("complete", b"abandoned")
+
+    def test_tcp_acknowledges_a_write_ahead_of_its_answer(self):
+        """After a lost segment, a FIN waits for that."""
+
+        def bare_segments():
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 160)
+            segs_in, data_segs_in = struct.unpack_from("=I8xI", info, 140)
+            return segs_in - data_segs_in
+
+        connection, send = deliver(Signed("DELETE", f"/{self.bucket}/key"))
+        with connection:
+            for _ in range(50):
+                before = bare_segments()
+                send()
+                self.assertEqual(Answer(connection, "DELETE").status, 204)
+                self.assertGreater(bare_segments(), before)
 
 
 class Unheard(BucketTest):

@@ -30,7 +30,7 @@ use tokio::time::Instant;
 pub use self::charge::{Charge, out_of_memory};
 pub use self::connection::Connection;
 use self::eviction::Holding;
-pub use self::socket::Socket;
+pub use self::socket::{Peer, Socket};
 use self::work::Work;
 
 /// The most that a connection buffers in each direction.

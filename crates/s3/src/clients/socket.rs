@@ -2,8 +2,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 
 use bytes::BufMut;
@@ -13,7 +13,7 @@ use rustix::io::retry_on_intr;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use cairn_cluster::{Sender, Share};
+use cairn_cluster::Share;
 
 use super::connection::FREE_HEAD_BYTES;
 use super::{BUFFER_BYTES, Charge, Connection, Resource};
@@ -26,7 +26,7 @@ enum Direction {
 
 /// It must stay with one task. Dropping it closes the account.
 pub struct Socket {
-    /// Shared with its [`Sender`].
+    /// Shared with its [`Peer`].
     stream: Arc<Mutex<TcpStream>>,
     connection: Arc<Connection>,
     /// By [`Direction`]: whether the last attempt found the client not ready.
@@ -63,10 +63,8 @@ impl Socket {
         &self.connection
     }
 
-    /// Its client, who has left once this is closed at either end.
-    pub fn sender(&self) -> Sender {
-        let stream = Arc::downgrade(&self.stream);
-        Sender::new(move || stream.upgrade().is_some_and(|stream| is_open(&stream.lock())))
+    pub fn peer(&self) -> Peer {
+        Peer(Arc::downgrade(&self.stream))
     }
 
     /// Reads until the client stops sending. That takes no memory for bodies, so call it only when
@@ -115,10 +113,27 @@ impl Socket {
     }
 }
 
-/// Asks the kernel, which knows of a FIN or a reset even if it lies behind bytes that are unread.
-fn is_open(stream: &TcpStream) -> bool {
-    let mut ends = [PollFd::new(stream, PollFlags::RDHUP)];
-    retry_on_intr(|| poll(&mut ends, Some(&Timespec::default()))) == Ok(0)
+/// The other end of a [`Socket`].
+#[derive(Clone)]
+pub struct Peer(Weak<Mutex<TcpStream>>);
+
+impl Peer {
+    /// Asks the kernel, which knows of a FIN or a reset even if it lies behind bytes that are unread.
+    pub fn is_connected(&self) -> bool {
+        self.0.upgrade().is_some_and(|stream| {
+            let stream = stream.lock();
+            let mut ends = [PollFd::new(&*stream, PollFlags::RDHUP)];
+            retry_on_intr(|| poll(&mut ends, Some(&Timespec::default()))) == Ok(0)
+        })
+    }
+
+    /// Has TCP acknowledge the present request at once, and not with its answer. When a link heals,
+    /// the peer sends the request again, and holds its FIN back until that is acknowledged.
+    pub fn acknowledge(&self) {
+        if let Some(stream) = self.0.upgrade() {
+            socket2::SockRef::from(&*stream.lock()).set_tcp_quickack(true).ok();
+        }
+    }
 }
 
 fn no_room() -> io::Error {
