@@ -51,4 +51,4 @@ Until the FIN arrives, every node receives the same bytes at the same times in b
 It would have to refuse every write that another may have overtaken on the way, and a request does not say when it was sent: a signature's date is in whole seconds by the client's clock, may be 15 minutes off, and in a presigned URL may be a week old.
 A deadline on that date would narrow the gap and not close it, and would refuse clients whose clocks S3 accepts. Only the client can close it, by sending `If-Match` or `If-None-Match`.
 
-Operators' changes of keys and rights on the admin port do not ask for their sender.
+Commands on the admin port run in tasks of their own, and do not ask for their sender. By reading, a grant that was abandoned at a paused node can so follow a later withdrawal. That was not tried.
