@@ -24,6 +24,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [A write whose sender has hung up undoes a later one](an-abandoned-write-undoes-a-later-one.md) | **partly fixed** |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **partly fixed** |
 | [After `accept-survivors`, a backup's objects are taken for deleted](a-backup-after-the-acceptance.md) | **partly fixed** |
@@ -105,11 +106,13 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A repeated completion succeeds though its checksums are false](a-repeated-completion-has-unchecked-claims.md) | **partly fixed** |
 | [A conditional write or a change of tags that got 507 is carried out minutes later](a-claim-outlives-its-507.md) | fixed |
 | [A misspelled part is left out of its object, and three more unusual requests](elements-under-the-root-are-skipped.md) | fixed |
+| [Empty headers and a form's second file are passed over, and some harmless requests are refused](empty-headers-and-second-files.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
 | Bug | Status |
 |---|---|
+| [A download that is read very slowly is cut off](a-slow-reader-is-cut-off.md) | **open** |
 | [Clients that pause in mid-put make a healthy disk refuse everybody](paused-puts-stall-a-disk.md) | fixed |
 | [A write that waits for its bucket to reopen stops its node from saving the map, for ever](a-waiting-write-holds-the-archive.md) | fixed |
 | [`accept-survivors` is refused for as long as `replace` keeps being tried on a damaged disk](a-damaged-disk-is-examined-twice.md) | fixed |
