@@ -24,10 +24,28 @@ impl Map {
         (seen < *at && handed_over < Some(births.end)).then(|| births.clone())
     }
 
-    /// The same for a disk that serves, and has left the partition.
-    pub fn given_up_without_disk(&self, id: PartitionId, disk: DiskId) -> Option<Range<Epoch>> {
-        let Acceptance { births, absent, .. } = self.acceptances.last.get(&id)?;
-        absent.contains(&disk).then(|| births.clone())
+    /// The same for a disk that serves, and was last [`heard`](Self::has_heard_since) in that epoch.
+    pub fn given_up_without_disk(
+        &self,
+        id: PartitionId,
+        disk: DiskId,
+        heard: Epoch,
+    ) -> Option<Range<Epoch>> {
+        let Acceptance { at, births, absent } = self.acceptances.last.get(&id)?;
+        (heard < *at || absent.contains(&disk)).then(|| births.clone())
+    }
+
+    /// Whether some of the partitions of `disk` were accepted after `epoch`, and their members have all
+    /// that it had of them. They may not while it has keys to hand over. Nor may they if it has fallen
+    /// behind, as it does by being away at an acceptance, until they have all settled a floor.
+    pub fn has_heard_since(&self, disk: &Disk, epoch: Epoch) -> bool {
+        let later = |id| Some((id, self.acceptances.last.get(&id).filter(|it| it.at > epoch)?));
+        let is_heard = |(id, it): (PartitionId, &Acceptance)| {
+            !disk.leftover.contains(id)
+                && (disk.fell_behind_at < it.at || it.births.end <= self.placed(id).floor)
+        };
+        let accepted = || disk.partitions.iter().chain(disk.leftover.iter()).filter_map(later);
+        !self.acceptances.last.is_empty() && accepted().next().is_some() && accepted().all(is_heard)
     }
 
     /// Whether a write of partition `id` from that epoch is older than a doubt that has been accepted.

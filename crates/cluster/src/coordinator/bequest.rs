@@ -36,7 +36,8 @@ impl Coordinator {
     }
 
     /// Done when the disks that have answered are a quorum of voters in every partition of the
-    /// latest map. One that joins later hears from them in its round.
+    /// latest map. One that joins later hears from them in its round, so what it said before that round
+    /// does not count.
     async fn ask_every_partition(
         self: &Arc<Self>,
         op: Op,
@@ -44,11 +45,12 @@ impl Coordinator {
     ) -> Result<(), Error> {
         let node = &self.node;
         let mut retries = Retries::new(node, node.config.quorum_timeout);
-        let (mut map, mut answered) = (node.map(), BTreeSet::new());
+        let mut map = node.map();
         loop {
+            let mut answered = BTreeSet::new();
             let (epoch, basis) = (map.epoch(), map.landmark(map.epoch()));
             let mut calls = FuturesUnordered::new();
-            for disk in map.disks().filter(|it| !it.is_lost() && !answered.contains(&it.id)) {
+            for disk in map.disks().filter(|it| !it.is_lost()) {
                 let target = Target { disk: disk.id, epoch, basis };
                 let call = node.call(disk.node, Request::Replica(target, op.clone()));
                 calls.push(async move { (target.disk, call.await) });
@@ -64,9 +66,10 @@ impl Coordinator {
                 }
                 while unproven.next_if(|&id| is_quorate(&map, id, &answered)).is_some() {}
             }
+            let was_quorate = unproven.peek().is_none();
             drop((unproven, calls));
             map = self.latest_map().await?;
-            if map.partitions().all(|(id, _)| is_quorate(&map, id, &answered)) {
+            if was_quorate && map.partitions().all(|(id, _)| is_quorate(&map, id, &answered)) {
                 return Ok(());
             }
             retries.recover(Refusal::Unreachable).await?;

@@ -66,6 +66,9 @@ impl Maintenance {
             for (key, stat) in page.entries {
                 let Some(parsed) = Parsed::of(&key) else { continue };
                 if map.removed_buckets().contains(&parsed.bucket) {
+                    if self.replica.catalog.is_unconfirmed(&map, &key, &stat) {
+                        spared.insert(parsed.bucket);
+                    }
                     if !self.may_be_wanted(&map, &key) && !spared.contains(&parsed.bucket) {
                         objects.extend(
                             key::may_revive_its_bucket(&map, &key, &stat).then(|| key.clone()),

@@ -95,8 +95,9 @@ impl Table {
 
     /// The floor of `piece`, if it is from before the last rebuild and `map` lacks it.
     fn forgotten(&self, map: &Map, piece: PartitionId) -> Option<Epoch> {
-        let (noted, known) = (self.floor(piece), map.partition(whole_of(map, piece))?.floor);
-        (known < noted && noted < map.rebuilt_at()).then_some(noted)
+        let (id, noted) = (whole_of(map, piece), self.floor(piece));
+        let is_lacked = map.partition(id)?.floor < noted || map.has_floor_leapt_over(id, noted);
+        (is_lacked && noted < map.rebuilt_at()).then_some(noted)
     }
 }
 

@@ -1,12 +1,15 @@
 //! A disk turns up after the survivors were accepted without it, and a floor has passed that loss.
 
 use cairn_bench::history::Condition;
-use cairn_cluster::{Error, Operation};
+use cairn_cluster::key::{self, Kind};
+use cairn_cluster::{ByteRange, Error, Operation, Read};
 use cairn_disk::Image;
+use cairn_map::{NodeId, Presence};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
-use cairn_sim::cluster::{Crash, Value, ms, until, until_nothing};
+use cairn_sim::cluster::{Crash, Layout, Value, ms, until, until_nothing};
+use cairn_store::{Header, Version};
 
 use crate::answered_writes::expect_for_good;
 use crate::old_copies::{delete_without_trace, plug_in};
@@ -222,24 +225,230 @@ fn a_former_member_that_was_away_at_the_acceptance_keeps_the_last_copy_as_disput
     });
 }
 
-/// Each member is restored alone, and so catches up with the others.
+/// Every member goes back to before a put, and that is accepted. Gives its value, and later images.
+async fn accept_an_earlier_backup(stage: &Stage) -> Result<(Value, [Image; 3]), Violation> {
+    stage.let_reports_pass().await;
+    let earlier = [A, B, C].map(|node| (node, stage.snapshot(node)));
+    let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+    stage.until_whole().await?;
+    stage.let_reports_pass().await;
+    let later = [A, B, C].map(|node| stage.snapshot(node));
+    earlier.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+    until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+    accept(stage).await?;
+    stage.raise_the_floor().await.map(|()| (value, later))
+}
+
+async fn put_over(stage: &Stage, node: NodeId, image: Image) -> Played {
+    stage.bring_back(node, image);
+    until("it is on record", || stage.disk(node).rolled_back.contains(PARTITION)).await
+}
+
 #[test]
-#[should_panic(expected = "all say: it is not kept as disputed")]
-fn known_issue_a_later_backup_that_is_put_over_a_member_after_the_acceptance_is_dropped() {
+fn a_later_backup_that_is_put_over_a_member_after_the_acceptance_is_kept_as_disputed() {
+    for was_absent in [true, false] {
+        holds(async move |stage| {
+            if was_absent {
+                stage.client(WRITER).delete(KEY).await.expect("all is well");
+            }
+            let (value, [later, ..]) = accept_an_earlier_backup(&stage).await?;
+            stage.bring_back(A, later);
+            sleep(ms(10_000)).await;
+            expect_dispute(&stage, value).await
+        });
+    }
+}
+
+/// There are then no two voters to take a claim.
+#[test]
+fn so_it_is_if_it_is_put_over_two() {
     holds(async |stage| {
-        stage.client(WRITER).delete(KEY).await.expect("all is well");
-        stage.let_reports_pass().await;
-        let earlier = [A, B, C].map(|node| (node, stage.snapshot(node)));
-        let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+        let (value, [of_a, of_b, _]) = accept_an_earlier_backup(&stage).await?;
+        stage.bring_back(B, of_b);
+        put_over(&stage, A, of_a).await?;
         stage.until_whole().await?;
-        stage.let_reports_pass().await;
-        let later = stage.snapshot(A);
-        earlier.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
-        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
-        accept(&stage).await?;
-        stage.raise_the_floor().await?;
+        expect_dispute(&stage, value).await
+    });
+}
+
+/// Its stamp no longer shows its age by then.
+#[test]
+fn so_it_is_if_that_member_restarts_before_it_has_handed_over() {
+    holds(async |stage| {
+        let (value, [later, ..]) = accept_an_earlier_backup(&stage).await?;
+        let unasked = stage.hold(A, [B, C], "LookUp");
+        put_over(&stage, A, later).await?;
+        stage.until_caught(&unasked, 1).await?;
+        stage.restart(A);
+        drop(unasked);
+        stage.until_whole().await?;
+        expect_dispute(&stage, value).await
+    });
+}
+
+#[test]
+fn so_it_is_if_another_member_is_destroyed() {
+    holds(async |stage| {
+        let (value, [later, ..]) = accept_an_earlier_backup(&stage).await?;
+        stage.machine(B).crash(Crash::Power);
+        put_over(&stage, A, later).await?;
+        sleep(ms(3000)).await;
+        stage.wipe(B);
+        stage.until_whole().await?;
+        expect_dispute(&stage, value).await
+    });
+}
+
+#[test]
+fn so_it_is_if_that_disk_has_left_the_partition() {
+    holds(async |stage| {
+        let (value, [later, ..]) = accept_an_earlier_backup(&stage).await?;
+        stage.add_newcomer().await?;
+        let former = stage.disk(A).id;
+        stage.order(Operation::Drain(vec![former])).await?;
+        until("it has left", || !stage.holders(KEY).contains(&former)).await?;
+        stage.until_whole().await?;
         stage.bring_back(A, later);
         sleep(ms(10_000)).await;
         expect_dispute(&stage, value).await
+    });
+}
+
+/// Both replace the same value, and the mark of a dispute would lift the lost one above the other.
+#[test]
+fn a_backup_that_is_put_over_a_member_undoes_no_conditional_put() {
+    holds(async |stage| {
+        let first = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+        stage.until_whole().await?;
+        let (_, [later, ..]) = accept_an_earlier_backup(&stage).await?;
+        let unsent = stage.hold(A, [A, B, C], "Lock");
+        put_over(&stage, A, later).await?;
+        stage.until_caught(&unsent, 1).await?;
+        let writer = stage.client(WRITER).hanging_up_after(ms(5000));
+        let put = writer.put_if(KEY, 400, Condition::Is(first.id)).await;
+        drop(unsent);
+        stage.until_whole().await?;
+        expect_for_good(&stage, Some(put.expect("two members are well"))).await
+    });
+}
+
+#[test]
+fn a_member_that_goes_back_to_after_the_acceptance_disputes_nothing() {
+    holds(async |stage| {
+        let (_, image) = lose_a_value(&stage).await?;
+        plug_in(&stage, image).await?;
+        accept(&stage).await?;
+        stage.let_reports_pass().await;
+        let member = stage.map().seated(stage.holders(KEY)[0]).node;
+        let later = stage.snapshot(member);
+        delete_without_trace(&stage).await?;
+        put_over(&stage, member, later).await?;
+        stage.until_whole().await?;
+        expect_for_good(&stage, None).await
+    });
+}
+
+/// The backup is put over A while the others are in doubt. A opens with it, and is cut off at once.
+#[test]
+fn a_member_that_was_away_at_the_acceptance_and_then_moved_out_keeps_the_last_copy_as_disputed() {
+    for restarts in [true, false] {
+        holds(async move |stage| {
+            stage.add_newcomer().await?;
+            stage.until_whole().await?;
+            stage.let_reports_pass().await;
+            let earlier = [A, B, C].map(|node| (node, stage.snapshot(node)));
+            let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+            stage.until_whole().await?;
+            stage.let_reports_pass().await;
+            let (later, former) = (stage.snapshot(A), stage.disk(A).id);
+            earlier.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+            until("all have had a round", || {
+                [A, B, C].iter().all(|&it| stage.disk(it).is_unmarked(PARTITION))
+                    && stage.map().doubted().count() == 1
+            })
+            .await?;
+            let apart = stage.cut(A, [B, C]);
+            put_over(&stage, A, later).await?;
+            until("it serves", || !stage.machine(A).replicas().is_empty()).await?;
+            let away = stage.isolate(A);
+            until("it is silent", || stage.disk(A).presence != Presence::Up).await?;
+            stage.order(Operation::AcceptSurvivors).await?;
+            stage.give_up(A).await?;
+            until("it has left", || !stage.holders(KEY).contains(&former)).await?;
+            stage.raise_the_floor().await?;
+
+            if restarts {
+                stage.restart(A);
+            }
+            drop((apart, away));
+            until("it has handed over", || stage.disk(A).leftover.is_empty()).await?;
+            expect_dispute(&stage, value).await
+        });
+    }
+}
+
+/// As 13e223f kept them: under the object's key, its tags id and its version.
+async fn keep_tags_apart(stage: &Stage) {
+    let object = stage.store_key(KEY);
+    for node in [A, B, C] {
+        let (store, object) = (stage.machine(node).replicas().remove(0).store.clone(), object.clone());
+        let machine = stage.machine(node);
+        let write = machine.perform(async move |_| {
+            let held = store.stat(object.clone()).await.ok().flatten().expect("it was put");
+            let Version { epoch, counter, writer, step, .. } = held.version;
+            let id = held.object.and_then(|it| it.attributes.tags_id).expect("each put draws one");
+            let version = [epoch, counter, writer, step].map(u64::to_be_bytes);
+            let key = [&object[..], &[0], &id.get().to_be_bytes(), version.as_flattened()].concat();
+            let (key, attributes) = (key::as_kind(&key, Kind::Tags), Default::default());
+            let header = Header { key, version: held.version, attributes, metadata: "tags".into() };
+            store.put(header, Vec::new()).await
+        });
+        write.await.expect("it runs").expect("its disk is well");
+    }
+}
+
+#[test]
+fn tags_that_an_earlier_release_kept_apart_come_back_with_their_object() {
+    holds(async |stage| {
+        stage.put().await?;
+        stage.until_whole().await?;
+        keep_tags_apart(&stage).await;
+        stage.let_reports_pass().await;
+        let image = stage.snapshot(A);
+        destroy_the_members(&stage).await?;
+        accept(&stage).await?;
+        stage.raise_the_floor().await?;
+        plug_in(&stage, image).await?;
+        sleep(stage.layout.config.sweep_every * 2).await;
+        let bucket = stage.map().buckets().next().cloned().expect("the stage has one");
+        let reader = stage.machine(READER);
+        let get = reader.perform(async move |host| {
+            let read = Read { range: ByteRange::Nothing, possibly_stale: true };
+            host.coordinator().get_with_tags(&bucket, KEY, read).await.map(|(_, tags)| tags)
+        });
+        match get.await.expect("it runs") {
+            Ok(Some(tags)) if tags == "tags" => Ok(()),
+            found => Err(Violation(format!("the tags are lost: {found:?}"))),
+        }
+    });
+}
+
+/// Nothing tells it from one that was completed or aborted after the backup.
+#[test]
+#[should_panic(expected = "all say: the upload is not open again: Err(NoSuchUpload)")]
+fn known_issue_an_unfinished_upload_on_a_backup_that_comes_after_the_acceptance_is_dropped() {
+    let for_long = |layout: &mut Layout| layout.config.upload_lifetime = ms(3_600_000);
+    holds_with(for_long, async |stage| {
+        let client = stage.client(WRITER);
+        let mut upload = client.create_upload("unfinished", 20).await.expect("all is well");
+        client.put_part(&mut upload, 10).await.expect("all is well");
+        let (_, image) = lose_a_value(&stage).await?;
+        accept(&stage).await?;
+        stage.raise_the_floor().await?;
+        plug_in(&stage, image).await?;
+        match client.put_part(&mut upload, 10).await {
+            Ok(()) => Ok(()),
+            refused => Err(Violation(format!("the upload is not open again: {refused:?}"))),
+        }
     });
 }

@@ -3,9 +3,9 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use cairn_cluster::{Error, ListQuery, Operation, key};
+use cairn_cluster::{Error, ListQuery, NodeReport, Operation, key};
 use cairn_map::registry::{Call, Snapshot, State};
-use cairn_map::{AccessKey, Bucket, BucketId, Change, Epoch, Grant, Map, NodeId, Right, Rule};
+use cairn_map::{AccessKey, Bucket, BucketId, Change, Disk, Epoch, Grade, Grant, Map, NodeId, Right, Rule, Synced};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -833,27 +833,92 @@ fn a_value_whose_delete_was_missed_is_swept_without_waiting_for_a_member_that_ha
     });
 }
 
-/// As in [`put_into_a_removed_bucket`], but other disks have taken their seats since.
+/// As in [`put_into_a_removed_bucket`], but they have been declared lost and replaced since.
+async fn put_to_lost_members(stage: Stage, lose_power: bool) -> Played {
+    let bucket = create(&stage).await;
+    let client = stage.client(READER).in_bucket(bucket.clone());
+    client.delete(KEY).await.expect("all is well");
+    let (apart, others, _) = replace_unaware_members(&stage).await?;
+    until_nothing(async || {
+        stage.operate(WRITER, Operation::AcceptSurvivors).await.ok();
+        let found = stage.client(WRITER).hanging_up_after(ms(500)).get("absent").await;
+        Some(found.err()?.to_string())
+    })
+    .await?;
+    let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
+    propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
+    let value = client.put(KEY, 100).await.expect("puts need no registry");
+    let unaware = stage.addresses().filter(|it| lose_power && !others.contains(it));
+    unaware.for_each(|node| stage.restart(node));
+    drop(apart);
+    expect_revival(&stage, bucket.id, value).await
+}
+
+#[test]
+fn former_members_that_are_turned_back_with_their_memory_revive_the_bucket_too() {
+    holds(async |stage| put_to_lost_members(stage, false).await);
+}
+
 #[test]
 #[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket()
- {
+fn known_issue_former_members_that_restart_after_a_put_into_a_removed_bucket_lose_it() {
+    holds(async |stage| put_to_lost_members(stage, true).await);
+}
+
+/// The registry is told of the move that C would have seen, and given the reports that all would have sent.
+#[test]
+fn they_keep_that_put_if_one_of_them_had_moved_out() {
     holds(async |stage| {
+        stage.client(WRITER).delete(KEY).await.expect("all is well");
+        stage.raise_the_floor().await?;
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
         let bucket = create(&stage).await;
         let client = stage.client(READER).in_bucket(bucket.clone());
         client.delete(KEY).await.expect("all is well");
-        let (apart, ..) = replace_unaware_members(&stage).await?;
-        until_nothing(async || {
-            stage.operate(WRITER, Operation::AcceptSurvivors).await.ok();
-            let found = stage.client(WRITER).hanging_up_after(ms(500)).get("absent").await;
-            Some(found.err()?.to_string())
-        })
-        .await?;
+        stage.let_reports_pass().await;
+        let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER, D]));
+        let (partition, from, to) = (PARTITION, stage.disk(C).id, stage.disk(D));
+        let began = propose(&stage, Change::StartMove { partition, from, to: to.id }).await;
+        let sources = [A, B, C].iter().map(|&node| stage.disk(node).id).collect();
+        let synced = vec![Synced { partition, began, sources, grade: Grade::Synced, seal: Epoch(0) }];
+        let Disk { id: disk, opened_at, stamp, .. } = to;
+        propose(&stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
         let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
         propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
-        let value = client.put(KEY, 100).await.expect("puts need no registry");
+        for node in [A, B, C] {
+            let last = stage.registry.backup().reports(Some(node)).pop().expect("it has reported");
+            let mut report = NodeReport::decode(&last.body).expect("it is intact");
+            report.disks[0].flush_count += 1000;
+            let (replacing, body) = (Some(last.revision), Some(report.encode()));
+            stage.registry.execute(Call::Report { node, replacing, body }).expect("it is up");
+        }
+        client.put(KEY, 100).await.expect("puts need no registry");
         drop(apart);
-        expect_revival(&stage, bucket.id, value).await
+        sleep(stage.layout.config.sweep_every * 2).await;
+        stage.map().bucket(bucket.id).map(drop).ok_or(Violation("the bucket is gone".into()))
+    });
+}
+
+/// Nothing is restored. C is cut off just after a put, and misses its delete and the removal.
+#[test]
+fn a_member_that_was_only_cut_off_after_a_put_revives_no_bucket() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        let away = stage.isolate(C);
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        client.delete(KEY).await.expect("two members are well");
+        client.remove_bucket().await.expect("it is empty");
+        drop(away);
+        stage.until_whole().await?;
+        sleep(stage.layout.config.sweep_every * 2).await;
+        let replica = stage.machine(C).replicas().remove(0);
+        let name = key::object(&bucket, KEY).expect("it is short");
+        let stat = stage.machine(C).perform(move |_| replica.store.stat(name)).await;
+        assert_eq!(stat, Some(Ok(None)), "it is never swept");
+        assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
+        Ok(())
     });
 }
 

@@ -589,6 +589,35 @@ fn a_bucket_that_is_made_again_learns_a_date_from_a_member_that_has_missed_the_d
     });
 }
 
+/// C has missed the object and its delete. D says that it has no dates, and then takes B's seat.
+#[test]
+fn a_bucket_is_not_removed_on_what_a_newcomer_said_of_its_dates_before_it_joined() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        let (_rounds, missed) = (stage.hold_rounds(C), stage.cut(WRITER, [C]));
+        put_and_delete(&stage, ["ahead"], TEN_MINUTES_MS).await;
+        drop(missed);
+        let unheard = stage.hold(READER, [A, B], "DeletedDates");
+        let (bucket, leaver) = (stage.map().buckets().next().expect("it has one").id, stage.disk(B).id);
+        let remove = async move |host: Arc<Host>| host.coordinator().delete_bucket(bucket).await;
+        let reader = stage.machine(READER);
+        let (removed, moved) = futures::join!(reader.perform(remove), async {
+            stage.until_caught(&unheard, 2).await?;
+            stage.order(Operation::Drain(vec![leaver])).await?;
+            until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await
+        });
+        moved?;
+        sleep(ms(500)).await;
+        let now_s = reader.life().expect("it runs").runtime.wall_ms() / 1000;
+        let is_ahead = |(_, note): &(Key, Stat)| note.version.counter > now_s + 60;
+        let is_passed_on = date_notes(&stage, C).await.iter().any(is_ahead);
+        assert!(removed != Some(Ok(())) || is_passed_on, "it was removed, and its date not passed on");
+        Ok(())
+    });
+}
+
 /// Makes a bucket if it is not there, puts these objects and deletes them. Gives their dates.
 async fn dates_in(world: &World, name: &'static str, objects: Vec<String>) -> Vec<u64> {
     let machine = world.machine(A);

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use cairn_bench::history::Condition;
-use cairn_cluster::{Operation, OperationError};
+use cairn_cluster::{Error, Operation, OperationError};
 use cairn_disk::{Faults, Image};
 use cairn_map::registry::State;
 use cairn_map::{AccessKey, Change, Grant, Map, NodeId, Right, Rule};
@@ -12,6 +12,7 @@ use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Cut, Files, Layout, Value, ms, until, until_nothing};
 
+use crate::old_copies::delete_without_trace;
 use crate::regressions::rot_at_a;
 use crate::stage::*;
 
@@ -398,9 +399,8 @@ fn a_node_that_joined_after_the_backup_undoes_no_later_put() {
     });
 }
 
-/// Only nodes that joined after the backup have the last write. The restored cluster raises its floor
-/// before they return. Gives what was written, and what is found in the end.
-async fn leap_over_a_write(stage: &Stage, deletes: bool) -> Result<[Option<Value>; 2], Violation> {
+/// Gives a backup from before they joined.
+async fn move_to_later_nodes(stage: &Stage) -> Result<Backup, Violation> {
     let backup = Backup::with_drives_of(stage, &[A, B, C]).await;
     for _ in [D, E, F] {
         stage.add_newcomer().await?;
@@ -412,15 +412,17 @@ async fn leap_over_a_write(stage: &Stage, deletes: bool) -> Result<[Option<Value
     for _ in 0..4 {
         stage.raise_the_floor().await?;
     }
-    let written = match deletes {
-        true => stage.client(WRITER).delete(KEY).await.map(|_| None).expect("all are well"),
-        false => Some(put_at_once(stage).await?),
-    };
+    Ok(backup)
+}
+
+async fn go_on_without_the_later_nodes(stage: &Stage, backup: Backup) -> Played {
     backup.restore(stage);
     start(stage, FOUNDERS);
     until("all serve", || [A, B, C].into_iter().all(|node| serves(stage, node))).await?;
-    stage.raise_the_floor().await?;
+    stage.raise_the_floor().await
+}
 
+async fn bring_back_the_later_nodes(stage: &Stage) -> Played {
     start(stage, [D, E, F]);
     let with = [D, E, F].map(|node| format!("n{}", node.0)).into();
     stage.order(Operation::RebuildRegistry { without: Vec::new(), with }).await?;
@@ -428,6 +430,19 @@ async fn leap_over_a_write(stage: &Stage, deletes: bool) -> Result<[Option<Value
     sleep(ms(10_000)).await;
     stage.operate(READER, Operation::AcceptSurvivors).await.ok();
     sleep(ms(5000)).await;
+    Ok(())
+}
+
+/// Only nodes that joined after the backup have the last write. The restored cluster raises its floor
+/// before they return. Gives what was written, and what is found in the end.
+async fn leap_over_a_write(stage: &Stage, deletes: bool) -> Result<[Option<Value>; 2], Violation> {
+    let backup = move_to_later_nodes(stage).await?;
+    let written = match deletes {
+        true => stage.client(WRITER).delete(KEY).await.map(|_| None).expect("all are well"),
+        false => Some(put_at_once(stage).await?),
+    };
+    go_on_without_the_later_nodes(stage, backup).await?;
+    bring_back_the_later_nodes(stage).await?;
     Ok([written, stage.client(READER).get_salvaged(KEY).await.expect("all are well")])
 }
 
@@ -440,12 +455,44 @@ fn a_floor_that_has_leapt_over_a_put_does_not_erase_it() {
 }
 
 #[test]
-#[should_panic(expected = "all say: disk N has no mark, and lacks")]
-fn known_issue_a_floor_that_has_leapt_over_a_delete_undoes_it() {
+fn a_floor_that_has_leapt_over_a_delete_does_not_undo_it() {
     holds_uncached(async |stage| match leap_over_a_write(&stage, true).await? {
         [_, None] => Ok(()),
         _ => Err(Violation("the deleted value is back".into())),
     });
+}
+
+/// Only the floor notes of the later nodes say that it was deleted.
+#[test]
+fn a_floor_that_has_leapt_over_a_dropped_tombstone_has_its_value_disputed() {
+    holds_uncached(async |stage| {
+        let backup = move_to_later_nodes(&stage).await?;
+        delete_without_trace(&stage).await?;
+        go_on_without_the_later_nodes(&stage, backup).await?;
+        bring_back_the_later_nodes(&stage).await?;
+        match stage.client(READER).get(KEY).await {
+            Err(Error::PossiblyStale) => Ok(()),
+            found => Err(Violation(format!("it is not disputed: {found:?}"))),
+        }
+    });
+}
+
+/// The conditional put is only a step above the old value, and so sorts below the tombstone.
+#[test]
+fn a_delete_that_a_floor_has_leapt_over_undoes_no_later_put() {
+    for is_conditional in [false, true] {
+        holds_uncached(async move |stage| {
+            let (old, backup) = (value(&stage).await, move_to_later_nodes(&stage).await?);
+            stage.client(WRITER).delete(KEY).await.expect("all are well");
+            go_on_without_the_later_nodes(&stage, backup).await?;
+            let later = match is_conditional {
+                true => stage.client(WRITER).put_if(KEY, 300, Condition::Is(old.id)).await,
+                false => stage.client(WRITER).put(KEY, 300).await,
+            };
+            bring_back_the_later_nodes(&stage).await?;
+            expect_to_stay(&stage, later.expect("all are well")).await
+        });
+    }
 }
 
 /// All three flush a put, and it rots on A. All else then goes back, so A has the only record of it.

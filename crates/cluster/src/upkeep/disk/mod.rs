@@ -8,6 +8,7 @@
 //! ```
 
 mod fence;
+mod heard;
 mod kept;
 mod label;
 mod open;

@@ -42,7 +42,7 @@ pub(in crate::upkeep) struct ServingDisk {
     stamp: Stamp,
 }
 
-pub(super) enum Ending {
+pub(in crate::upkeep) enum Ending {
     /// The node was told to stop.
     Stopped,
     /// The map has lost or forgotten the disk.
@@ -110,7 +110,7 @@ impl ServingDisk {
     }
 
     /// Why this opening is over, if `map` says that it is.
-    fn ending(&self, map: &Map) -> Option<Ending> {
+    pub fn ending(&self, map: &Map) -> Option<Ending> {
         match map.disk(self.id()).filter(|disk| !disk.is_lost()) {
             None => Some(Ending::Dismissed),
             // An opening that has stopped is not this one, though a fork gave both the same epoch.
@@ -152,8 +152,13 @@ impl Host {
             Ending::TurnedBack => DiskReport { flush_count: u64::MAX, ..report },
             _ => DiskReport { failed: matches!(ending, Ending::Failed(_)), ..report },
         });
-        let closed =
-            disk.watchdog.unless_hung(&*self.node.env.runtime, &self.upkeep, store.close());
+        let (runtime, watchdog) = (&*self.node.env.runtime, &disk.watchdog);
+        // Each of these is what a machine may find that has been turned back with its memory.
+        if matches!(ending, Ending::TurnedBack | Ending::Superseded | Ending::Dismissed) {
+            let revival = disk.replica.catalog.revive_unconfirmed();
+            self.unless_stopping(watchdog.unless_hung(runtime, &self.upkeep, revival)).await;
+        }
+        let closed = watchdog.unless_hung(runtime, &self.upkeep, store.close());
         let closed = closed.await.unwrap_or(Err(Error::Closed));
         match (&ending, closed) {
             (Ending::Stopped, Ok(flush_count)) => {
@@ -210,6 +215,7 @@ impl Host {
             self.keep_collecting_garbage(disk).boxed(),
             self.keep_recalling_leaving(disk).boxed(),
             self.keep_stamp_recent(disk).boxed(),
+            self.keep_noting_acceptances(disk).map(drop).boxed(),
             self.keep_scrubbing(disk).boxed(),
             disk.replica.catalog.keep_synced().boxed(),
             self.keep_listing_nodes(disk).boxed(),
