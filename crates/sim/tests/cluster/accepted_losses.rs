@@ -391,14 +391,16 @@ fn a_member_that_was_away_at_the_acceptance_and_then_moved_out_keeps_the_last_co
 async fn keep_tags_apart(stage: &Stage) {
     let object = stage.store_key(KEY);
     for node in [A, B, C] {
-        let (store, object) = (stage.machine(node).replicas().remove(0).store.clone(), object.clone());
+        let (store, object) =
+            (stage.machine(node).replicas().remove(0).store.clone(), object.clone());
         let machine = stage.machine(node);
         let write = machine.perform(async move |_| {
             let held = store.stat(object.clone()).await.ok().flatten().expect("it was put");
             let Version { epoch, counter, writer, step, .. } = held.version;
-            let id = held.object.and_then(|it| it.attributes.tags_id).expect("each put draws one");
+            let attributes = held.object.expect("it is no tombstone").attributes;
+            let id = attributes.tags_id.map_or(attributes.modified_ms as u32, |it| it.get());
             let version = [epoch, counter, writer, step].map(u64::to_be_bytes);
-            let key = [&object[..], &[0], &id.get().to_be_bytes(), version.as_flattened()].concat();
+            let key = [&object[..], &[0], &id.to_be_bytes(), version.as_flattened()].concat();
             let (key, attributes) = (key::as_kind(&key, Kind::Tags), Default::default());
             let header = Header { key, version: held.version, attributes, metadata: "tags".into() };
             store.put(header, Vec::new()).await

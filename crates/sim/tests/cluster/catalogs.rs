@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use cairn_cluster::{Error, ListQuery, NodeReport, Operation, key};
 use cairn_map::registry::{Call, Snapshot, State};
-use cairn_map::{AccessKey, Bucket, BucketId, Change, Disk, Epoch, Grade, Grant, Map, NodeId, Right, Rule, Synced};
+use cairn_map::{
+    AccessKey, Bucket, BucketId, Change, Disk, Epoch, Grade, Grant, Map, NodeId, Right, Rule,
+    Synced,
+};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -870,18 +873,21 @@ fn known_issue_former_members_that_restart_after_a_put_into_a_removed_bucket_los
 fn they_keep_that_put_if_one_of_them_had_moved_out() {
     holds(async |stage| {
         stage.client(WRITER).delete(KEY).await.expect("all is well");
-        stage.raise_the_floor().await?;
         stage.add_newcomer().await?;
         stage.until_whole().await?;
         let bucket = create(&stage).await;
         let client = stage.client(READER).in_bucket(bucket.clone());
         client.delete(KEY).await.expect("all is well");
+        // There is then nothing that D should have copied.
+        sleep(stage.layout.upkeep.seal_every * 8).await;
+        stage.until_whole().await?;
         stage.let_reports_pass().await;
         let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER, D]));
         let (partition, from, to) = (PARTITION, stage.disk(C).id, stage.disk(D));
         let began = propose(&stage, Change::StartMove { partition, from, to: to.id }).await;
         let sources = [A, B, C].iter().map(|&node| stage.disk(node).id).collect();
-        let synced = vec![Synced { partition, began, sources, grade: Grade::Synced, seal: Epoch(0) }];
+        let synced =
+            vec![Synced { partition, began, sources, grade: Grade::Synced, seal: Epoch(0) }];
         let Disk { id: disk, opened_at, stamp, .. } = to;
         propose(&stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
         let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;

@@ -600,12 +600,14 @@ fn a_bucket_is_not_removed_on_what_a_newcomer_said_of_its_dates_before_it_joined
         put_and_delete(&stage, ["ahead"], TEN_MINUTES_MS).await;
         drop(missed);
         let unheard = stage.hold(READER, [A, B], "DeletedDates");
-        let (bucket, leaver) = (stage.map().buckets().next().expect("it has one").id, stage.disk(B).id);
+        let (bucket, leaver) =
+            (stage.map().buckets().next().expect("it has one").id, stage.disk(B).id);
         let remove = async move |host: Arc<Host>| host.coordinator().delete_bucket(bucket).await;
         let reader = stage.machine(READER);
         let (removed, moved) = futures::join!(reader.perform(remove), async {
             stage.until_caught(&unheard, 2).await?;
-            stage.order(Operation::Drain(vec![leaver])).await?;
+            stage.machine(B).crash(Crash::Power);
+            stage.order(Operation::DeclareLost(vec![leaver])).await?;
             until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await
         });
         moved?;
@@ -613,7 +615,10 @@ fn a_bucket_is_not_removed_on_what_a_newcomer_said_of_its_dates_before_it_joined
         let now_s = reader.life().expect("it runs").runtime.wall_ms() / 1000;
         let is_ahead = |(_, note): &(Key, Stat)| note.version.counter > now_s + 60;
         let is_passed_on = date_notes(&stage, C).await.iter().any(is_ahead);
-        assert!(removed != Some(Ok(())) || is_passed_on, "it was removed, and its date not passed on");
+        assert!(
+            removed != Some(Ok(())) || is_passed_on,
+            "it was removed, and its date not passed on"
+        );
         Ok(())
     });
 }

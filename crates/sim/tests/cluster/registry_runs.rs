@@ -12,6 +12,7 @@ use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Cut, Files, Layout, Value, ms, until, until_nothing};
 
+use crate::clocks::set_clock;
 use crate::old_copies::delete_without_trace;
 use crate::regressions::rot_at_a;
 use crate::stage::*;
@@ -342,6 +343,32 @@ fn known_issue_a_lost_history_that_was_rebuilt_undoes_a_put() {
     holds_uncached(async |stage| outlive_a_rebuilt_history(stage, Word::DeclareLost).await);
 }
 
+/// The mirror image of that scene. The rebuilt history has the later put, and the earlier clocks.
+#[test]
+fn a_history_that_was_rebuilt_under_slow_clocks_keeps_its_put_against_one_that_had_leapt() {
+    holds_uncached(async |stage| {
+        let first = Backup::with_drives_of(&stage, &[A, B, C]).await;
+        cut_all_power(&stage);
+        go_on_without_a(&stage, Word::DeclareLost).await?;
+        put_at_once(&stage).await?;
+        let leapt = Backup::with_drives_of(&stage, &[B, C]).await;
+
+        first.restore(&stage);
+        stage.registry.restore(State::default());
+        start(&stage, FOUNDERS);
+        FOUNDERS.into_iter().for_each(|node| set_clock(&stage, node, -3_600_000));
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        let later = put_at_once(&stage).await?;
+        stage.let_reports_pass().await;
+
+        stage.machine(A).crash(Crash::Power);
+        leapt.restore_only(&stage, &[B, C, WRITER, READER]);
+        start(&stage, [B, C, WRITER, READER]);
+        expect_to_outlast_the_return(&stage, A, later).await
+    });
+}
+
 /// The restored machines take it to be an hour before the lost history.
 async fn outlive_with_slow_clocks(stage: Stage, has_leapt: bool, word: Word) -> Played {
     let backup = Backup::with_drives_of(&stage, &[B, C]).await;
@@ -483,7 +510,12 @@ fn a_delete_that_a_floor_has_leapt_over_undoes_no_later_put() {
     for is_conditional in [false, true] {
         holds_uncached(async move |stage| {
             let (old, backup) = (value(&stage).await, move_to_later_nodes(&stage).await?);
-            stage.client(WRITER).delete(KEY).await.expect("all are well");
+            // No client hears of it, as none could then find the old value.
+            let bucket = stage.map().buckets().next().cloned().expect("the stage has one");
+            let writer = stage.machine(WRITER);
+            let delete =
+                writer.perform(async move |it| it.coordinator().delete(&bucket, KEY).await);
+            delete.await.expect("it runs").expect("all are well");
             go_on_without_the_later_nodes(&stage, backup).await?;
             let later = match is_conditional {
                 true => stage.client(WRITER).put_if(KEY, 300, Condition::Is(old.id)).await,
