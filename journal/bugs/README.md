@@ -98,6 +98,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A restored disk drops its tombstones before it has caught up, and deleted values return](restored-disk-drops-tombstones.md) | fixed |
 | [`status` shows a disk that refuses puts as 73% used](status-understates-how-full-a-disk-is.md) | fixed |
 | [`accept-survivors` gives up writes that are on attached disks](survivors-accepted-beside-attached-disks.md) | fixed |
+| [A bucket is removed on what a newcomer said of its dates before it joined](a-newcomer-answers-for-dates.md) | fixed |
 | [A value comes back after its delete, when the floor stops between two epochs](value-returns-after-a-failed-delete.md) | fixed |
 | [`status` says that no disk is up while healthy disks are handing over](wrong-advice-during-a-rebuild.md) | fixed |
 | [A download that is resumed with a date in `If-Range` is a mix of two objects](if-range-with-a-date-mixes-two-objects.md) | fixed |
@@ -113,6 +114,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`accept-survivors` is refused for as long as `replace` keeps being tried on a damaged disk](a-damaged-disk-is-examined-twice.md) | fixed |
 | [A rebuild waits in silence if the only disks that could take it are draining](a-rebuild-waits-for-draining-disks.md) | **open** |
 | [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
+| [An old copy does not mend an object that was given tags and then written again](an-old-copy-does-not-mend-a-rewritten-object.md) | **open** |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |
 | [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **partly fixed** |

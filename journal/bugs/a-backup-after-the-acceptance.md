@@ -33,9 +33,25 @@ A tester broke it in two ways, on real nodes. Each is mended, and has a test the
 The map has a record for each accepted partition and each such image, for good, and a new change, `HandedOver`.
 Objects that really were deleted come back from such a disk as disputed too. They and the listings that reach them give errors until they are deleted or put again.
 
+## A disk that serves
+
+Three more scenes lost the only copy, each on 24 seeds of 24. A later image was put *over* a member. It was put over a disk that had left since. Or a member was away at the acceptance, and was then moved out.
+
+**Cause.** The map knew only of former members that were away. A disk raises its stamp as it opens, so that no longer showed its age.
+
+**Fix.** Each disk notes on itself up to which epoch its members have heard it (`upkeep/disk/heard.rs`), so the note goes back with an image. It raises that only while it has nothing to hand over in an accepted partition.
+If it has fallen behind since the acceptance, it also waits for a floor. What it has from before a later acceptance is handed over as disputed. A member does so by a claim too, and then copies the dispute back.
+
+Tags that an earlier release kept apart now go with their object.
+
+**Test.** In `accepted_losses.rs`: `a_later_backup_that_is_put_over_a_member_…`, the four `so_it_is_if_…`, `a_member_that_was_away_at_the_acceptance_…` and `tags_that_an_earlier_release_kept_apart_…` fail without the fix.
+`a_backup_that_is_put_over_a_member_undoes_no_conditional_put` and `a_member_that_goes_back_to_after_the_acceptance_disputes_nothing` guard it.
+
+**Cost.** One more local key, and one flush of each disk after an acceptance. An image from before an acceptance now brings deleted objects back as disputed over a member too.
+So may a disk that was away at an acceptance, when it later hands over, until a floor has risen in each such partition. A member with such an object waits for both others, if they vote.
+
 ## What is left
 
-- Tags that were set apart from the put, and unfinished uploads, are not handed over.
-- An acceptance that an earlier release made is not on record.
-- An image that is put *over* the member that it was taken from counts as that member, rolled back, and drops what the others lack. It takes two backups: the earlier is restored and accepted first.
-  The test is `known_issue_a_later_backup_that_is_put_over_a_member_after_the_acceptance_is_dropped`. No fix was tried. Such a disk raises its stamp as it opens, so its age would have to be recorded with the roll-back.
+- Unfinished uploads are not handed over: `known_issue_an_unfinished_upload_on_a_backup_that_comes_after_the_acceptance_is_dropped`. No fix can open them again. Compare a run in which the upload outlived the loss, was completed,
+  and its object deleted, with the tombstones dropped. Members and backup hold the same bytes in both, and a second completion would bring a deleted object back. A disputed upload can only be aborted, so that would save nothing.
+- An acceptance that a release before format 9 made is not on record.

@@ -56,6 +56,17 @@ Somebody else checked those, and the one whose late rebuild was moved: six of th
 - **Availability.** After a power cut that takes the registry, the first rounds wait for one ratification, which took 0.2 s in a simulated run. A registry that is restored to before a leap must be rebuilt.
   Where two histories have each ratified something, a rebuild goes on from the one that leapt last.
 
+## A floor that has leapt over a delete
+
+If the restored cluster raised its floor before the lost history's disks returned, their tombstones were below the horizon, and the deleted values stayed. So they did if that history had dropped its tombstones, as its floor was the lower one.
+
+**Fix.** No floor is lowered. A tombstone from a skipped epoch is handed over where a member has an older value, born anew at the floor. It gives way to a later conditional write.
+And a floor from a skipped epoch counts as [forgotten](accepting-after-a-forgotten-floor.md), so its witnesses have those values disputed.
+
+**Test.** `a_floor_that_has_leapt_over_a_delete_does_not_undo_it` and `a_floor_that_has_leapt_over_a_dropped_tombstone_has_its_value_disputed` fail without it. `a_delete_that_a_floor_has_leapt_over_undoes_no_later_put` guards it.
+
+**Cost.** A claim or a copy for each such delete. As for puts, the rule ends when a floor next rises after the rebuild, so it covers the disks that answer the roll call.
+
 ## What is left
 
 A put is still undone in two cases. Both have a test in `registry_runs.rs`.
@@ -63,10 +74,15 @@ A put is still undone in two cases. Both have a test in `registry_runs.rs`.
 - **The lost history was rebuilt more often than the restored one**: `known_issue_a_lost_history_that_was_rebuilt_undoes_a_put`.
 - **It had leapt, and most clocks went back to before that**: `known_issue_a_lost_history_that_has_leapt_undoes_a_put_if_the_clocks_went_back_too`. Nothing in reach then differs from the moment of that leap, so no rule can be sure to go further.
 
-**The lost history's deletes are undone** if the restored cluster raises its floor before the disks return, as their tombstones are then below the horizon: `known_issue_a_floor_that_has_leapt_over_a_delete_undoes_it`.
-The leap brings that about within a few periods of `seal_every`. Not tried: to lower the floors again when such a disk returns.
-
 Tried for the first, and not kept: rebuilds go to the time of day as leaps do, and no further. That mends the scene. But then a rebuild rests on the clocks, which it never did, and
 `a_rebuild_is_beyond_a_leap_that_its_copies_never_saw_whatever_the_clocks_say` loses a put. Without clocks one of the two must fail, as a leap and a rebuild from one backup cannot each be beyond the other.
+
+Tried next, and not kept: leave the epochs alone, and go by the clocks only when the two histories meet. The rebuild goes on from the map that was ratified last by its time of day, and a hand-over gives way to a write from before
+more rebuilds whose counter is later. The rebuilt history's put is then erased on 24 seeds of 24, as was meant. But so it is when it is the later one:
+`a_history_that_was_rebuilt_under_slow_clocks_keeps_its_put_against_one_that_had_leapt` loses an acknowledged put on 24 of 24, and passes without that rule.
+
+**No order of the two writes is right in every run.** Take a rebuilt history and one that has leapt, from one backup, each with an acknowledged put. In one run the rebuilt one came first. In the other it came second, and the clocks had been set back for it.
+Neither has seen the other, so every disk and node has the same bytes in both runs, and the later put is a different one. The same holds for two histories that have both leapt. So whichever is served, one run loses a put.
+Only an error is right in both, with both values kept for the client to choose from. That was not tried: a key has one version, and a dispute keeps only the higher.
 
 By reading, there is no leap if the registry is [turned back with its memory](machines-turned-back-with-their-memory.md#with-the-registry), or every node in its map is. And `trust-registry` ends the wait for the ratification.

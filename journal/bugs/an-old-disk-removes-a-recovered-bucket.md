@@ -95,14 +95,26 @@ The rest held: `they_keep_that_put_while_two_of_them_are_away` and
 
 Attacked again, by reading: the raising of the stamp held. It is the one that a round makes, it is tried until it succeeds, and a rebuild's leap of epochs does not set it off.
 
+## When other disks have taken their seats
+
+The put was still lost if one or more of those that are turned back had been replaced, as a successor is seen to lack it.
+
+Tried first, and undone: such a disk takes every removal for unsure. That takes back an acknowledged removal whenever a replaced disk returns, and `a_late_revival_does_not_undo_a_later_removal` fails with it on 24 seeds of 24.
+
+**Fix.** A disk remembers which buckets it has taken a put into since its node last found its own report in the registry. It erases no object of those. If it finds instead that it has been turned back, has opened again
+or is lost, it revives each that has been removed and has an object there, before it closes (`Catalog::revive_unconfirmed`).
+
+**Test.** `former_members_that_are_turned_back_with_their_memory_revive_the_bucket_too` and `they_keep_that_put_if_one_of_them_had_moved_out` fail without it. The second checks only that the bucket is back.
+`a_member_that_was_only_cut_off_after_a_put_revives_no_bucket` guards it.
+
+**Cost.** A lock for each put, and one more reading of the map after a report has failed. With no restore, a removed bucket comes back, private and in doubt, in one more way: a node loses the registry within a second of a put
+or before it, misses the delete and the removal, and runs on until its disk is declared lost.
+
 ## What is left
 
-The put is still lost if other disks had taken the seats of those that are turned back. By reading, one such disk is enough, as it is seen to lack the put. With three, the test is
-`known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket`.
+The put is still lost if all three restart before they reach the registry: `known_issue_former_members_that_restart_after_a_put_into_a_removed_bucket_lose_it`.
 
-Compare a run in which the three take the put first, and are then cut off and replaced. Their successors delete the key and remove the bucket. The three return with the same keys in both runs, and the successors have none.
-The attempt was to have such a disk take every removal for unsure. It mends the scene, and was undone, as it takes back an acknowledged removal whenever a replaced disk returns:
-`a_late_revival_does_not_undo_a_later_removal` fails with it on 24 seeds of 24.
+Compare a run in which the three take the put first, and then lose power and are replaced. Their successors delete the key and remove the bucket. The three return with the same bytes in both runs, and the successors have none.
+So a rule that keeps the put also takes back that removal, as the first attempt did.
 
-A node that has reported since its snapshot can tell the two runs apart, as the registry has a report that it does not remember. It could then take every removal for unsure. That was not tried: it would have to check before it notes
-any removal, and the simulator, which cannot copy a process, can stage former members only by declaring them lost, after which they are in no report.
+By reading, a revival does not save a put that the successors' floor has passed. It is taken for deleted, in any bucket. Nor is a bucket revived by a node that made no report after its snapshot, which is [limit 3](../../docs/promises.md#limits).
