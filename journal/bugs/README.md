@@ -28,7 +28,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **partly fixed** |
 | [After `accept-survivors`, a backup's objects are taken for deleted](a-backup-after-the-acceptance.md) | **partly fixed** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
-| [A move erases every copy of an object that cannot be read just then](a-move-erases-unreadable-copies.md) | **partly fixed** |
+| [A move erases every copy of an object that cannot be read just then](a-move-erases-unreadable-copies.md) | fixed, but for a wait |
 | [A disk file that is deleted under a running node goes on counting as a copy](a-deleted-disk-file-counts-as-a-copy.md) | fixed |
 | [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
@@ -112,7 +112,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Clients that pause in mid-put make a healthy disk refuse everybody](paused-puts-stall-a-disk.md) | fixed |
 | [A write that waits for its bucket to reopen stops its node from saving the map, for ever](a-waiting-write-holds-the-archive.md) | fixed |
 | [`accept-survivors` is refused for as long as `replace` keeps being tried on a damaged disk](a-damaged-disk-is-examined-twice.md) | fixed |
-| [A rebuild waits in silence if the only disks that could take it are draining](a-rebuild-waits-for-draining-disks.md) | **open** |
+| [A rebuild waits in silence if the only disks that could take it are draining](a-rebuild-waits-for-draining-disks.md) | fixed |
 | [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
 | [An old copy does not mend an object that was given tags and then written again](an-old-copy-does-not-mend-a-rewritten-object.md) | **open** |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
@@ -124,6 +124,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
+| [After a node returns, a listing with a delimiter is silent for minutes](a-listing-takes-a-round-for-each-stale-key.md) | fixed |
+| [With `--tls`, a node that has moved keeps the certificate for its old address](a-moved-node-keeps-its-certificate.md) | fixed |
 | [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
 | [A flood of downloads or copies takes a node over its memory for clients](a-flood-of-downloads-overshoots.md) | fixed |
 | [Under load, a lost disk's hand-over begins again and again](a-hand-over-begins-again-and-again.md) | fixed |
