@@ -60,6 +60,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [In a partition that is in doubt, an acknowledged put that rots is taken for a failed one and deleted](rotten-put-in-a-doubt.md) | fixed |
 | [A rename deletes the only copy when a long copy fails after its early `200`](a-failed-long-copy-looks-like-a-success.md) | fixed |
 | [Behind a proxy that speaks HTTP/1.0, a node that is killed during a long copy seems to acknowledge it](a-cut-long-copy-looks-complete-over-http-1-0.md) | fixed |
+| [After a restore, the log tells the operator to delete objects that are current](the-log-condemns-live-objects.md) | fixed |
 
 ## Wrong answers
 
@@ -103,6 +104,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A download that is resumed with a date in `If-Range` is a mix of two objects](if-range-with-a-date-mixes-two-objects.md) | fixed |
 | [Some unusual requests are neither honoured nor rightly refused](unusual-requests-are-half-honoured.md) | fixed |
 | [A misspelled part is left out of its object, and three more unusual requests](elements-under-the-root-are-skipped.md) | fixed |
+| [A node that is cut off says that a removed bucket exists, and that a public one is private](a-cut-off-node-speaks-for-a-bucket.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -174,6 +176,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Moves that cannot be ratified keep members from catching up](unratified-moves-block-catching-up.md) | fixed |
 | [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | fixed |
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
+| [After many puts were shed, conditional writes fail with one node away](shed-puts-empty-the-table.md) | **open** |
+| [An object's room is counted three times if its coordinator dies just after completing it](a-completed-upload-is-counted-thrice.md) | **open** |
 
 ## Security
 

@@ -46,3 +46,25 @@ pub(crate) fn piece_of(map: &Map, count: u32, key: &[u8]) -> Option<PartitionId>
     let key = Parsed::of(key).filter(|it| kinds.contains(&it.kind))?;
     map.partitioner().split_to(count).partition_of(key.bucket, key.group())
 }
+
+/// What to tell an operator when a copy of `key` becomes disputed. Another disk may have a later
+/// write, or a client may make one, so only a read can say whether anything is to be done.
+pub(crate) fn dispute_notice(map: &Map, key: &[u8]) -> String {
+    let Some(key) = Parsed::of(key) else { return "a copy of a record is disputed".into() };
+    let name = String::from_utf8_lossy(key.name);
+    let place = match map.bucket(key.bucket) {
+        Some(bucket) => format!("{name:?} in bucket {:?}", bucket.name),
+        None => format!("{name:?} in the bucket with id {}", key.bucket.0),
+    };
+    match (key.kind, key.upload()) {
+        (Kind::Object, _) => format!(
+            "a copy of object {place} is disputed, but the object may be current; act only if a \
+             plain get of it answers PossiblyStale when no partition is in doubt"
+        ),
+        (Kind::Upload, Some(id)) => format!(
+            "a copy of upload {id} of {place} is disputed; abort the upload only if listing its \
+             parts answers PossiblyStale when no partition is in doubt, and leave the object alone"
+        ),
+        _ => format!("a record that is kept beside {place} is disputed; nothing need be done"),
+    }
+}

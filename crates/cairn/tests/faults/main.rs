@@ -8,6 +8,7 @@
 #[path = "../harness/mod.rs"]
 mod harness;
 
+mod buckets;
 mod conditional;
 mod damage;
 mod disks;

@@ -48,6 +48,25 @@ impl S3 {
         body(self.agent.put(action.sign(SIGNED_FOR).as_str()).send(rules)).map(drop)
     }
 
+    /// The status of a HeadBucket.
+    pub fn head_bucket(&self) -> Result<u16, String> {
+        let url = self.bucket.head_bucket(Some(&self.credentials)).sign(SIGNED_FOR);
+        let answer = self.agent.head(url.as_str()).call();
+        answer.map(|it| it.status().as_u16()).map_err(|error| error.to_string())
+    }
+
+    /// The body of a get of the bucket itself.
+    pub fn get_bucket(&self, query: &[(&str, &str)]) -> Result<Vec<u8>, String> {
+        let mut action = self.bucket.get_object(Some(&self.credentials), "");
+        query.iter().for_each(|&(name, value)| action.query_mut().insert(name, value));
+        body(self.agent.get(action.sign(SIGNED_FOR).as_str()).call())
+    }
+
+    pub fn delete_bucket(&self) -> Result<(), String> {
+        let url = self.bucket.delete_bucket(&self.credentials).sign(SIGNED_FOR);
+        body(self.agent.delete(url.as_str()).call()).map(drop)
+    }
+
     /// The status that a browser gets when it asks whether a page of `origin` may get from the bucket.
     pub fn preflight(&self, origin: &str) -> Result<u16, String> {
         let request = self.agent.options(self.bucket.base_url().as_str()).header("origin", origin);

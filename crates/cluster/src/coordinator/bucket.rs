@@ -42,8 +42,19 @@ impl Coordinator {
         Ok(self.node.map())
     }
 
-    /// Every bucket, in order of name. While the registry is down nothing changes, so the nodes'
-    /// maps serve instead.
+    /// A map with every change to buckets that was acknowledged before this call, for an answer
+    /// that no replica would find out of date.
+    ///
+    /// The registry may be out of reach of this node alone. Most nodes then speak for it.
+    pub async fn current_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
+        if let Ok(map) = self.latest_map().await {
+            return Ok(map);
+        }
+        self.guard.learn_from_most_nodes().await.map_err(|_| Error::Unavailable)?;
+        self.confirmed_map().await
+    }
+
+    /// Every bucket, in order of name. While the registry is down, most nodes' maps serve instead.
     pub async fn buckets(self: &Arc<Self>) -> Result<Vec<Arc<Bucket>>, Error> {
         self.latest_map().await.ok();
         Ok(self.confirmed_map().await?.buckets().cloned().collect())

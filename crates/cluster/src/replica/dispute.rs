@@ -5,6 +5,7 @@ use cairn_disk::Priority;
 use cairn_store::{Header, Key, Span, Stat, Version};
 
 use super::{Handler, Replica};
+use crate::floors::dispute_notice;
 use crate::message::{Refusal, Reply, Response};
 
 impl Replica {
@@ -14,7 +15,15 @@ impl Replica {
         key: &Key,
         version: Version,
     ) -> Result<Version, Refusal> {
-        Ok(reported(key, version, self.floors.judge(key, version).await?()))
+        Ok(self.reported(key, version, self.floors.judge(key, version).await?()))
+    }
+
+    /// Gives `judged`, and tells an operator which key to look at if that begins a dispute.
+    pub(super) fn reported(&self, key: &Key, offered: Version, judged: Version) -> Version {
+        if judged != offered {
+            tracing::warn!(path = "disputed", "{}", dispute_notice(&self.node.map(), key));
+        }
+        judged
     }
 }
 
@@ -28,7 +37,7 @@ impl Handler<'_> {
             return Ok(Reply::Done);
         };
         let (attributes, metadata) = (object.attributes, Bytes::new());
-        let disputed = reported(&key, version, version.disputed());
+        let disputed = self.replica.reported(&key, version, version.disputed());
         let header = Header { key: key.clone(), version: disputed, attributes, metadata };
         let written = if object.damaged {
             self.replica.report_damage(key.clone());
@@ -44,12 +53,4 @@ impl Handler<'_> {
         self.replica.note_writes_of(&key).await?;
         Ok(Reply::Done)
     }
-}
-
-/// Gives `judged`, and tells an operator which key to look at if that begins a dispute.
-pub(super) fn reported(key: &Key, offered: Version, judged: Version) -> Version {
-    if judged != offered {
-        tracing::warn!(path = "disputed", "{key:?} was probably deleted; delete or put it again");
-    }
-    judged
 }

@@ -10,7 +10,7 @@ use cairn_store::{
 use futures::StreamExt;
 use tokio::sync::{Mutex, MutexGuard, Notify};
 
-use super::{Handler, Replica, dispute};
+use super::{Handler, Replica};
 use crate::counters::Event;
 use crate::entry::holds;
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, length};
@@ -208,7 +208,7 @@ impl Handler<'_> {
         let submit = |_: &Route| match content {
             Content::Tombstone => Some(self.replica.store.delete(key.clone(), version)),
             Content::Object { attributes, metadata, body: Source::Streamed(lease) } => {
-                let version = dispute::reported(&key, version, judged());
+                let version = self.replica.reported(&key, version, judged());
                 let header = Header { key: key.clone(), version, attributes, metadata };
                 Some(self.take_upload(lease)?.commit(header))
             }

@@ -8,13 +8,29 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use super::ratify::canvass;
 use crate::RestoreGuard;
-use crate::message::{Answer, Question, Refusal};
+use crate::message::{Answer, Question, Refusal, Reply, Request};
 
 impl RestoreGuard {
     /// Whether this node's map may have a key, a right or a bucket back. A running node
     /// follows no registry that has gone back, so that takes a start or a rebuild.
     pub(crate) fn must_confirm_catalog(&self) -> bool {
         !self.has_confirmed_catalog.load(SeqCst) || self.node.peek_map().unheard().next().is_some()
+    }
+
+    /// Takes from most nodes the recent changes that this node lacks. Confirming the catalog fetches
+    /// them only up to the last change of shape, and a bucket's first CORS rules are none.
+    pub(crate) async fn learn_from_most_nodes(&self) -> Result<(), Refusal> {
+        let (node, (head, map)) = (&self.node, self.node.follower.head());
+        let tells = |id| async move {
+            let answer = node.call(id, Request::Deltas(head)).await;
+            let Ok(Reply::Deltas(deltas)) = answer else { return false };
+            if !deltas.is_empty() {
+                node.follower.absorb(deltas);
+            }
+            true
+        };
+        let told = node.env.runtime.within(node.config.quorum_timeout, canvass(&map, tells)).await;
+        (told == Some(true)).then_some(()).ok_or(Refusal::Unreachable)
     }
 
     /// Done when most nodes have flushed this node's catalog to their disks, and this node's map has

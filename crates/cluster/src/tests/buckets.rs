@@ -172,3 +172,16 @@ async fn a_call_that_is_not_polled_does_not_keep_the_map_from_being_saved() {
     let removal = stage.nodes[0].delete_bucket(stage.bucket.id);
     assert_eq!(timeout(Duration::from_secs(600), removal).await, Ok(Ok(())));
 }
+
+#[tokio::test(start_paused = true)]
+async fn without_the_registry_a_current_map_takes_most_nodes_and_has_a_buckets_first_cors_rules() {
+    let stage = Stage::new().await;
+    stage.nodes[0].set_cors(stage.bucket.id, "rules".into()).await.unwrap();
+    stage.announce().await;
+    stage.world.registry_down.store(true, Relaxed);
+    stage.down(&[1, 2, 3]);
+    assert_eq!(stage.client.current_map().await.err(), Some(Error::Unavailable));
+    stage.down(&[1, 2]);
+    let map = stage.client.current_map().await.unwrap();
+    assert_eq!(map.bucket(stage.bucket.id).unwrap().cors, "rules");
+}

@@ -8,6 +8,7 @@ use futures::future::join_all;
 
 use super::stage::{Stage, WINDOW, body};
 use super::world::{Fate, HOP};
+use crate::message::{Op, Reservation};
 use crate::policy::Cost;
 use crate::{Condition, Error, ObjectInfo, key};
 
@@ -230,4 +231,34 @@ async fn a_conditional_write_is_not_acknowledged_on_a_rotten_copy_and_a_record_o
         stage.client.node.refresh().await.unwrap();
     });
     assert_eq!((written.err(), stage.count("outbid_claims")), (Some(Error::Unavailable), 1));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "puts of other keys make a conditional write fail")]
+async fn known_issue_many_shed_puts_of_other_keys_fail_a_conditional_write_with_one_node_away() {
+    let write_after_shedding = async |count| {
+        let stage = Stage::new().await;
+        let node = &stage.client.node;
+        // A put that is shed, or whose client leaves, gets no further than this.
+        for number in 0..count {
+            let key = key::object(&stage.bucket, &format!("other{number}")).unwrap();
+            let route = node.route(&key).unwrap();
+            for seat in route.seats() {
+                let reservation = Reservation::Write { counter: 1, writer: 1 };
+                let reserve = Op::Reserve { key: key.clone(), reservation };
+                node.ask_once(&route, seat, reserve).await.unwrap();
+            }
+        }
+        stage.down(&[3]);
+        stage.put("plain", &body(1, 10)).await.unwrap();
+        stage.put_if(4, &body(1, 10), ABSENT).await.map(drop)
+    };
+    assert_eq!(write_after_shedding(16_000).await, Ok(()));
+    let written = write_after_shedding(16_385).await;
+    assert_ne!(
+        written,
+        Err(Error::Unavailable),
+        "puts of other keys make a conditional write fail"
+    );
+    written.unwrap();
 }

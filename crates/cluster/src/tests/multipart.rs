@@ -738,3 +738,25 @@ async fn the_abort_of_an_earlier_releases_disputed_upload_vetoes_its_commit_but_
     assert!(is_vetoed(Version { step: 1, ..held.version }).await);
     assert!(is_vetoed(Version { counter: held.version.counter + 1, ..held.version }).await);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the object's room is counted more than once")]
+async fn known_issue_an_object_is_counted_thrice_if_its_coordinator_goes_just_after_completing_it()
+{
+    const SIZE: usize = 16 * WINDOW;
+    let times_counted = async |coordinator_goes| {
+        let stage = Stage::new().await;
+        let (id, free_bytes) = (stage.begin("k").await, stage.store(1).free_bytes());
+        let mut part = stage.client.put_part(&stage.bucket, "k", id, 1, SIZE as u64).await.unwrap();
+        part.write(body(1, SIZE)).await.unwrap();
+        part.commit([1; 16], Bytes::new()).await.unwrap();
+        stage.complete(id, &[1]).await.unwrap();
+        if coordinator_goes {
+            stage.down(&[1, 2, 3]);
+        }
+        sleep(Stage::config().sweep_every / 4).await;
+        (free_bytes - stage.store(1).free_bytes()) / SIZE as u64
+    };
+    assert_eq!(times_counted(false).await, 1);
+    assert_eq!(times_counted(true).await, 1, "the object's room is counted more than once");
+}

@@ -43,10 +43,9 @@ pub struct Permit {
 impl Application<'_> {
     /// Nothing is denied on this node's word alone, so a new right holds at once on every node.
     pub async fn decide(&self, coordinator: &Arc<Coordinator>) -> S3Result<Permit> {
-        if matches!(self.need, Need::Right(Right::Owner)) {
-            // These are about the bucket itself, which no replica would find out of date. While the
-            // registry is down nothing changes, and this node's map serves.
-            let _ = Box::pin(coordinator.node().refresh()).await;
+        if self.need == Need::Right(Right::Owner) && self.key.is_some() {
+            // These are about the bucket itself, which no replica would find out of date.
+            Box::pin(coordinator.current_map()).await.or_s3_error()?;
         }
         match coordinator.look_up(|map| self.judge(map)).await.or_s3_error()? {
             Err(error) if *error.code() == S3ErrorCode::NoSuchBucket => {

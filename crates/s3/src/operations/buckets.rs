@@ -99,10 +99,9 @@ impl Operations {
         Ok(S3Response::new(GetBucketVersioningOutput::default()))
     }
 
-    /// Asks the registry. Requests for objects need not: the replicas notice a deleted bucket.
-    async fn confirm_bucket(&self, name: &str) -> S3Result<()> {
-        // While the registry is down nothing changes, and this node's map serves.
-        let _ = self.coordinator.node().refresh().await;
+    /// For a request that asks no replica. Others need not: the replicas notice a deleted bucket.
+    pub(super) async fn confirm_bucket(&self, name: &str) -> S3Result<()> {
+        self.coordinator.current_map().await.or_s3_error()?;
         self.coordinator.bucket(name).await.map(drop).or_s3_error()
     }
 

@@ -2,6 +2,7 @@
 
 use base64_simd::URL_SAFE_NO_PAD;
 use cairn_cluster::{ListQuery, Listing, ObjectInfo, UploadId};
+use cairn_map::Bucket;
 use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
@@ -78,6 +79,20 @@ impl Page {
 }
 
 impl Operations {
+    async fn list(&self, bucket: &Bucket, query: &ListQuery) -> S3Result<Listing<ObjectInfo>> {
+        self.confirm_if_past_the_prefix(bucket, query).await?;
+        self.coordinator.list(bucket, query).await.or_s3_error()
+    }
+
+    /// A listing that starts after every key with its prefix asks no replica.
+    async fn confirm_if_past_the_prefix(&self, bucket: &Bucket, query: &ListQuery) -> S3Result<()> {
+        let is_past = |after: &String| *after > query.prefix && !after.starts_with(&query.prefix);
+        if query.after.as_ref().is_some_and(is_past) {
+            self.confirm_bucket(&bucket.name).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn list_objects(
         &self,
         request: S3Request<ListObjectsInput>,
@@ -85,11 +100,7 @@ impl Operations {
         let ListObjectsInput { bucket, prefix, delimiter, marker, max_keys, encoding_type, .. } =
             request.input;
         let page = Page::new(prefix, delimiter, marker, max_keys, encoding_type, &request.headers)?;
-        let listing = self
-            .coordinator
-            .list(permit(&request.extensions).bucket(), &page.query)
-            .await
-            .or_s3_error()?;
+        let listing = self.list(permit(&request.extensions).bucket(), &page.query).await?;
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(bucket),
             marker: page.write(page.query.after.as_deref().unwrap_or_default()),
@@ -127,7 +138,7 @@ impl Operations {
             &request.headers,
         )?;
         let bucket = permit(&request.extensions).bucket();
-        let listing = self.coordinator.list(bucket, &page.query).await.or_s3_error()?;
+        let listing = self.list(bucket, &page.query).await?;
         Ok(S3Response::new(ListObjectsV2Output {
             name: Some(input.bucket),
             prefix: page.write(&page.query.prefix),
@@ -162,7 +173,7 @@ impl Operations {
             ));
         }
         let bucket = permit(&request.extensions).bucket();
-        let listing = self.coordinator.list(bucket, &page.query).await.or_s3_error()?;
+        let listing = self.list(bucket, &page.query).await?;
         let versions = page.objects(&listing, true).into_iter().flatten().map(|object| {
             let Object { key, size, e_tag, last_modified, owner, .. } = object;
             ObjectVersion {
@@ -212,6 +223,7 @@ impl Operations {
             .transpose()
             .map_err(|_| s3_error!(InvalidArgument, "the upload-id-marker is not one of ours"))?;
         let bucket = permit(&request.extensions).bucket();
+        self.confirm_if_past_the_prefix(bucket, &page.query).await?;
         let listing =
             self.coordinator.list_uploads(bucket, &page.query, after_id).await.or_s3_error()?;
         // A zero follows the name in an upload's stored key, and can match one in the prefix.
