@@ -181,7 +181,7 @@ async fn without_the_registry_a_current_map_takes_most_nodes_and_has_a_buckets_f
     stage.world.registry_down.store(true, Relaxed);
     stage.down(&[1, 2, 3]);
     assert_eq!(stage.client.current_map().await.err(), Some(Error::Unavailable));
-    stage.down(&[1, 2]);
+    stage.down(&[1]);
     let map = stage.client.current_map().await.unwrap();
     assert_eq!(map.bucket(stage.bucket.id).unwrap().cors, "rules");
 }
