@@ -1,6 +1,6 @@
 # An object's room is counted three times if its coordinator dies just after completing it
 
-Kind: needless error. Status: open. Found by: a tester, by reading the code.
+Kind: hang or crash. Status: open. Found by: a tester, by reading the code.
 
 **How it showed.** In a staged test, a coordinator is cut off as it answers a completion. Minutes later each disk still counts three times the object's size as used. A disk that is nearly full would refuse puts for which it has room.
 

@@ -1,6 +1,6 @@
 # After many puts were shed, conditional writes fail with one node away
 
-Kind: needless error. Status: open. Found by: a tester, by reading the code.
+Kind: hang or crash. Status: open. Found by: a tester, by reading the code.
 
 **How it showed.** In a staged test, 16,385 puts of different keys are reserved and go no further. With one member away, a conditional write of another key then gets 503, while plain puts work. After 16,000 it succeeds. It has not been seen on real processes.
 
