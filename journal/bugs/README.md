@@ -24,11 +24,12 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [A write whose sender has hung up undoes a later one](an-abandoned-write-undoes-a-later-one.md) | **partly fixed** |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | **partly fixed** |
 | [After `accept-survivors`, a backup's objects are taken for deleted](a-backup-after-the-acceptance.md) | **partly fixed** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
-| [A move erases every copy of an object that cannot be read just then](a-move-erases-unreadable-copies.md) | **partly fixed** |
+| [A move erases every copy of an object that cannot be read just then](a-move-erases-unreadable-copies.md) | fixed, but for a wait |
 | [A disk file that is deleted under a running node goes on counting as a copy](a-deleted-disk-file-counts-as-a-copy.md) | fixed |
 | [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
@@ -70,8 +71,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
-| [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | **partly fixed** |
-| [An object that is replaced just as the clocks reach its date shares it](clocks-reach-a-date-in-the-future.md) | **open** |
+| [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | fixed |
+| [An object that is replaced just as the clocks reach its date shares it](clocks-reach-a-date-in-the-future.md) | fixed |
 | [With right clocks, a paused write is dated in the future](a-paused-write-is-dated-in-the-future.md) | fixed |
 | [A registry that is rebuilt without naming a node that joined late serves old values](a-rebuild-without-a-late-node.md) | **partly fixed** |
 | [After a rebuild that lost a floor, accepting the survivors can bring deleted values back](accepting-after-a-forgotten-floor.md) | **partly fixed** |
@@ -103,13 +104,17 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`status` says that no disk is up while healthy disks are handing over](wrong-advice-during-a-rebuild.md) | fixed |
 | [A download that is resumed with a date in `If-Range` is a mix of two objects](if-range-with-a-date-mixes-two-objects.md) | fixed |
 | [Some unusual requests are neither honoured nor rightly refused](unusual-requests-are-half-honoured.md) | fixed |
+| [A repeated completion succeeds though its checksums are false](a-repeated-completion-has-unchecked-claims.md) | **partly fixed** |
+| [A conditional write or a change of tags that got 507 is carried out minutes later](a-claim-outlives-its-507.md) | fixed |
 | [A misspelled part is left out of its object, and three more unusual requests](elements-under-the-root-are-skipped.md) | fixed |
 | [A node that is cut off says that a removed bucket exists, and that a public one is private](a-cut-off-node-speaks-for-a-bucket.md) | fixed |
+| [Empty headers and a form's second file are passed over, and some harmless requests are refused](empty-headers-and-second-files.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
 | Bug | Status |
 |---|---|
+| [A download that is read very slowly is cut off](a-slow-reader-is-cut-off.md) | **open** |
 | [Clients that pause in mid-put make a healthy disk refuse everybody](paused-puts-stall-a-disk.md) | fixed |
 | [A write that waits for its bucket to reopen stops its node from saving the map, for ever](a-waiting-write-holds-the-archive.md) | fixed |
 | [`accept-survivors` is refused for as long as `replace` keeps being tried on a damaged disk](a-damaged-disk-is-examined-twice.md) | fixed |

@@ -104,6 +104,18 @@ fn a_client_hears_from_a_long_copy_before_it_ends() {
 }
 
 #[test]
+fn a_write_whose_sender_has_hung_up_undoes_no_later_one() {
+    run("hang_ups.HangUps", &cluster(&[]));
+    run("hang_ups.HangUps", &cluster(&["--tls"]));
+}
+
+#[test]
+#[should_panic(expected = "is not true : the abandoned delete undid the put")]
+fn known_issue_a_write_whose_hang_up_has_not_arrived_undoes_a_later_one() {
+    run("hang_ups.Unheard", &cluster(&[]));
+}
+
+#[test]
 fn a_copy_whose_condition_fails_moves_no_bytes() {
     run("long_copy.NoRoomForACopy", &cluster(&["--disks", "1", "--disk-size", "256MiB"]));
 }
@@ -174,6 +186,12 @@ fn an_unusual_request_is_honoured_or_refused() {
 #[should_panic(expected = "'image/png' : the holder chose the type")]
 fn known_issue_a_chosen_file_name_adds_an_override_to_a_version_2_url() {
     run("split_url", &cluster(&[]));
+}
+
+#[test]
+#[should_panic(expected = "AssertionError: a steady reader was cut off")]
+fn known_issue_a_download_that_is_read_very_slowly_is_cut_off() {
+    run("slow_reader", &cluster(&["--set", "s3.stall_timeout_s=2"]));
 }
 
 #[test]
