@@ -61,6 +61,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [In a partition that is in doubt, an acknowledged put that rots is taken for a failed one and deleted](rotten-put-in-a-doubt.md) | fixed |
 | [A rename deletes the only copy when a long copy fails after its early `200`](a-failed-long-copy-looks-like-a-success.md) | fixed |
 | [Behind a proxy that speaks HTTP/1.0, a node that is killed during a long copy seems to acknowledge it](a-cut-long-copy-looks-complete-over-http-1-0.md) | fixed |
+| [After a restore, the log tells the operator to delete objects that are current](the-log-condemns-live-objects.md) | fixed |
 
 ## Wrong answers
 
@@ -107,6 +108,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A repeated completion succeeds though its checksums are false](a-repeated-completion-has-unchecked-claims.md) | **partly fixed** |
 | [A conditional write or a change of tags that got 507 is carried out minutes later](a-claim-outlives-its-507.md) | fixed |
 | [A misspelled part is left out of its object, and three more unusual requests](elements-under-the-root-are-skipped.md) | fixed |
+| [A node that is cut off says that a removed bucket exists, and that a public one is private](a-cut-off-node-speaks-for-a-bucket.md) | fixed |
 | [Empty headers and a form's second file are passed over, and some harmless requests are refused](empty-headers-and-second-files.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
@@ -183,6 +185,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Moves that cannot be ratified keep members from catching up](unratified-moves-block-catching-up.md) | fixed |
 | [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | fixed |
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
+| [After many puts were shed, conditional writes fail with one node away](shed-puts-empty-the-table.md) | **open** |
+| [An object's room is counted three times if its coordinator dies just after completing it](a-completed-upload-is-counted-thrice.md) | **open** |
 
 ## Security
 
