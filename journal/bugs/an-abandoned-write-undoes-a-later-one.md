@@ -22,7 +22,8 @@ A write asks *after* each step that fixes its place, and gives up with 503 if it
 |---|---|
 | A put, copy, form, delete, part or new upload | After its version is reserved. For an object, again after each renewal in a new epoch, as a conditional write may have fenced it off |
 | A conditional write, tags, a copy onto itself, a completion, an abort | Before each proposal, when it has its ballot and its version. Again if its version is lifted above a floor |
-| A change of a bucket | In each try, after it has read the map that its swap depends on |
+| A change of a bucket, or of a key's rights | In each try, after it has read the map that its swap depends on |
+| Any other command of an operator's | Once, when it has read the map. It is then not left half done |
 
 Nothing is dropped halfway. Each of these is a place where the write could already fail. A completion that gives up before its proposal leaves no claim, so its upload is open and can be completed again.
 One that has passed that point goes on, and a repeat is told its result. Clearing up after an upload does not ask.
@@ -33,6 +34,7 @@ delays its acknowledgement to send it with the answer. So a write is now acknowl
 ## Test
 
 `cluster/src/tests/hang_ups.rs` pauses a write at each of its steps, hangs up, and writes again. `a_write_whose_sender_has_hung_up_undoes_no_later_one` does it to a real process, with and without TLS.
+`a_grant_that_was_abandoned_at_a_paused_node_does_not_follow_a_withdrawal` does it on the admin port.
 
 ## Cost
 
@@ -50,5 +52,3 @@ No node can prevent that. Take two runs. In one, a client sends a delete, gives 
 Until the FIN arrives, every node receives the same bytes at the same times in both. So a node that refuses the delete in the first refuses it in the second, and no wait is long enough, as a FIN can be later still.
 It would have to refuse every write that another may have overtaken on the way, and a request does not say when it was sent: a signature's date is in whole seconds by the client's clock, may be 15 minutes off, and in a presigned URL may be a week old.
 A deadline on that date would narrow the gap and not close it, and would refuse clients whose clocks S3 accepts. Only the client can close it, by sending `If-Match` or `If-None-Match`.
-
-Commands on the admin port run in tasks of their own, and do not ask for their sender. By reading, a grant that was abandoned at a paused node can so follow a later withdrawal. That was not tried.

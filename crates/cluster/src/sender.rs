@@ -29,7 +29,7 @@ impl Sender {
     }
 
     /// `None` in a node's own work.
-    pub(crate) fn current() -> Option<Self> {
+    pub fn current() -> Option<Self> {
         CURRENT.try_with(Self::clone).ok()
     }
 
@@ -38,7 +38,7 @@ impl Sender {
     }
 
     /// Fails if the present request has a sender, and that has left.
-    pub(crate) fn confirm() -> Result<(), Error> {
+    pub fn confirm() -> Result<(), Error> {
         if CURRENT.try_with(Self::has_left).unwrap_or(false) {
             tracing::debug!("a write is given up, as its sender has hung up");
             return Err(Error::Unavailable);

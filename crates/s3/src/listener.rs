@@ -84,18 +84,18 @@ impl Listener {
         let mut stoppers = HashMap::new();
         loop {
             tokio::select! {
-                            () = &mut stop => break,
-                            Some(ended) = connections.join_next_with_id() => {
-                                stoppers.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
-                            }
-                            Some(socket) = arrivals.next() => {
-                                let (stopper, stopped) = oneshot::channel();
-                                let peer = socket.peer();
-            let sender = Sender::new(move || peer.is_connected());
-                                let task = attend(socket, tls.clone(), handler.clone(), limits, stopped);
-                                stoppers.insert(connections.spawn(sender.scope(task)).id(), stopper);
-                            }
-                        }
+                () = &mut stop => break,
+                Some(ended) = connections.join_next_with_id() => {
+                    stoppers.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+                }
+                Some(socket) = arrivals.next() => {
+                    let (stopper, stopped) = oneshot::channel();
+                    let peer = socket.peer();
+                    let sender = Sender::new(move || peer.is_connected());
+                    let task = attend(socket, tls.clone(), handler.clone(), limits, stopped);
+                    stoppers.insert(connections.spawn(sender.scope(task)).id(), stopper);
+                }
+            }
         }
         drop((arrivals, stoppers));
         let _ = timeout(GRACE, async { while connections.join_next().await.is_some() {} }).await;

@@ -1,7 +1,7 @@
 //! Carrying out an operator's commands.
 
 use anyhow::{Context, Result, ensure};
-use cairn_cluster::Operation;
+use cairn_cluster::{Operation, Sender};
 use cairn_map::{
     AccessKey, Change, Disk, DiskId, Grant, Map, PartitionId, Presence, Right, registry,
 };
@@ -18,6 +18,7 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
     let host = daemon.host()?;
     // Names are resolved in the latest map if there is one to be had. Rebuilding needs none.
     let latest = host.node().refresh().await;
+    ensure!(Sender::confirm().is_ok(), "nothing was done, as the connection was closed");
     let map = host.node().map();
     let live = |target| disks(&map, target, |disk| !disk.is_lost());
     let grant =

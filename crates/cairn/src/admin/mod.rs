@@ -17,6 +17,7 @@ use axum::middleware::from_fn_with_state;
 use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use cairn_cluster::Sender;
 use cairn_s3::{Clients, Connection, Handler, Limits, Listener};
 use hyper::body::Incoming;
 use tower::ServiceExt;
@@ -127,7 +128,8 @@ async fn command(State(daemon): Shared, Json(command): Json<Command>) -> Answer<
     daemon.host().map_err(unavailable)?;
     tracing::info!(?command, "an operator gave a command");
     // In a task of its own, so that a client that hangs up does not leave it half done.
-    let done = tokio::spawn(async move { commands::execute(&daemon, command).await });
+    let sender = Sender::current().expect("each connection has one");
+    let done = tokio::spawn(sender.scope(async move { commands::execute(&daemon, command).await }));
     let done = done.await.map_err(|error| unavailable(error.into()))?;
     done.map(Json).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}\n")))
 }

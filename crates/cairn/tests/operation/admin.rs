@@ -1,6 +1,10 @@
 //! The admin endpoint, and the commands that use it.
 
-use cairn::{DiskState, Done, READY_PATH, WHOLE_PATH};
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+
+use cairn::{AdminClient, Command, DiskState, Done, Manifest, READY_PATH, WHOLE_PATH};
+use cairn_map::Right;
 
 use crate::harness::{Cluster, Signal, agent, body, cairn, eventually, succeeded};
 
@@ -85,4 +89,40 @@ fn a_node_is_ready_for_as_long_as_it_reaches_a_quorum() {
     cluster.wait_for_complaint(0, READY_PATH, "quorum");
     cluster.signal(1, Signal::CONT);
     cluster.wait_until_ready(0);
+}
+
+#[test]
+fn a_grant_that_was_abandoned_at_a_paused_node_does_not_follow_a_withdrawal() {
+    let cluster = Cluster::dev(&[]);
+    let owner = cluster.s3(1, "photos");
+    owner.create_bucket().unwrap();
+    owner.put("key", b"private").unwrap();
+    let made = cluster.admin(&["create-key", "guest", "--json"]).unwrap();
+    let key = serde_json::from_str::<Done>(&made).unwrap().key.unwrap();
+    let (id, bucket) = (key.id.clone(), String::from("photos"));
+    let grant = Command::Grant { id: id.clone(), right: Right::Read, bucket: bucket.clone() };
+    let Manifest { nodes, admin_token, .. } = &cluster.manifest;
+
+    let mut stream = TcpStream::connect(nodes[0].admin.trim_start_matches("http://")).unwrap();
+    cluster.signal(0, Signal::STOP);
+    let json = serde_json::to_string(&grant).unwrap();
+    let request = format!(
+        "POST /v1/commands HTTP/1.1\r\nhost: n1\r\nauthorization: Bearer {admin_token}\r\n\
+         content-type: application/json\r\ncontent-length: {}\r\n\r\n{json}",
+        json.len()
+    );
+    stream.write_all(request.as_bytes()).unwrap();
+    // To the node that is a hang-up, and we still learn when it is through.
+    stream.shutdown(Shutdown::Write).unwrap();
+    let other = AdminClient::new(&nodes[1].admin, admin_token, None);
+    for command in [grant, Command::Withdraw { id, bucket }] {
+        eventually("a command", || other.execute(&command).map_err(|it| format!("{it:#}")));
+    }
+    cluster.signal(0, Signal::CONT);
+    let mut answer = String::new();
+    stream.read_to_string(&mut answer).unwrap();
+
+    let guest = cluster.s3(0, "photos").with_key(&key.id, &key.secret);
+    assert!(guest.get("key").is_err(), "the right is back");
+    assert!(answer.contains("the connection was closed"), "{answer}");
 }

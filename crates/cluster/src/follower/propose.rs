@@ -157,10 +157,9 @@ impl Follower {
         }
         let (answer, answered) = oneshot::channel();
         let Queues { own, clients } = &self.proposals;
-        let (queue, sender) = match changes.iter().all(Change::is_a_clients) {
-            true => (clients, Sender::current()),
-            false => (own, None),
-        };
+        let queue = if changes.iter().all(Change::is_a_clients) { clients } else { own };
+        let is_asked_for = |it: &Change| it.is_a_clients() || it.sets_a_privilege();
+        let sender = Sender::current().filter(|_| changes.iter().all(is_asked_for));
         queue.waiting.lock().push_back(Proposal { changes, condition, sender, answer });
         queue.arrived.notify_one();
         answered.await.unwrap_or_else(|_| Err(Error::Unavailable("the node is stopping".into())))
