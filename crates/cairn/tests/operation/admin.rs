@@ -1,5 +1,6 @@
 //! The admin endpoint, and the commands that use it.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
 
@@ -105,6 +106,11 @@ fn a_grant_that_was_abandoned_at_a_paused_node_does_not_follow_a_withdrawal() {
 
     let mut stream = TcpStream::connect(nodes[0].admin.trim_start_matches("http://")).unwrap();
     cluster.signal(0, Signal::STOP);
+    eventually("every thread to stop", || {
+        let threads = fs::read_dir(format!("/proc/{}/task", cluster.pid(0))).unwrap().flatten();
+        let mut states = threads.flat_map(|it| fs::read_to_string(it.path().join("stat")));
+        states.find(|it| !it.contains(") T ") && !it.contains("(iou-")).map_or(Ok(()), Err)
+    });
     let json = serde_json::to_string(&grant).unwrap();
     let request = format!(
         "POST /v1/commands HTTP/1.1\r\nhost: n1\r\nauthorization: Bearer {admin_token}\r\n\
