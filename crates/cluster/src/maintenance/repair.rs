@@ -7,6 +7,7 @@ use super::Maintenance;
 use crate::counters::Event;
 use crate::jobs::Blocker;
 use crate::key;
+use crate::message::Refusal;
 use crate::policy::Backoff;
 use crate::replica::Voiding;
 
@@ -21,25 +22,30 @@ impl Maintenance {
             while self.replica.damaged_count() > 0 {
                 let keys: Vec<Key> = damage.keys.lock().iter().cloned().collect();
                 job.set_left(keys.len());
+                let mut blocker = Blocker::Peers;
                 for key in keys {
-                    if self.repair(&key).await {
-                        damage.keys.lock().remove(&key);
-                        damage.withheld.lock().remove(&key);
-                        job.advance(1);
-                    } else {
-                        job.fail(format_args!("no peer gave an intact copy of {key:?}"));
+                    match self.repair(&key).await {
+                        Ok(()) => {
+                            damage.keys.lock().remove(&key);
+                            damage.withheld.lock().remove(&key);
+                            job.advance(1);
+                        }
+                        Err(Refusal::Full) => {
+                            blocker = Blocker::Room;
+                            job.fail(format_args!("no room for a second copy of {key:?}"));
+                        }
+                        Err(_) => job.fail(format_args!("no peer gave an intact copy of {key:?}")),
                     }
                 }
                 if self.replica.damaged_count() > 0 {
-                    job.wait(Blocker::Peers, self.node.env.runtime.sleep(backoff.next_delay()))
-                        .await;
+                    job.wait(blocker, self.node.env.runtime.sleep(backoff.next_delay())).await;
                 }
             }
         }
     }
 
-    /// Whether nothing remains to be done about `key`.
-    async fn repair(&self, key: &Key) -> bool {
+    /// Succeeds if nothing remains to be done about `key`.
+    async fn repair(&self, key: &Key) -> Result<(), Refusal> {
         let member =
             self.node.route(key).is_ok_and(|route| route.seat_of(self.replica.disk).is_some());
         let wanted = member
@@ -47,10 +53,12 @@ impl Maintenance {
         match self.replica.store.stat(key.clone()).await {
             Ok(Some(stat)) if wanted && stat.is_damaged() => {
                 let fetched = self.replica.fetch(key, stat.version, Priority::Background).await;
-                fetched.inspect(|()| self.node.counters.note(Event::Repair)).is_ok()
-                    || Box::pin(self.void_partial_write(key)).await
+                match fetched {
+                    Err(_) if Box::pin(self.void_partial_write(key)).await => Ok(()),
+                    fetched => fetched.inspect(|()| self.node.counters.note(Event::Repair)),
+                }
             }
-            stat => stat.is_ok(),
+            stat => Ok(stat.map(drop)?),
         }
     }
 

@@ -3,6 +3,9 @@
 //! A copy keeps its version, and the store keeps the higher of two, so a copy never replaces newer
 //! data. What remains to guard against is a slow copy that arrives after the key was deleted and
 //! the tombstone dropped. So a copy is written only in an epoch in which the source still had it.
+//!
+//! A change of tags makes a new version of the same bytes, and may come more often than a long object
+//! can be copied. So those bytes are not fetched again, whether they are staged or stored.
 
 use std::sync::Arc;
 
@@ -14,14 +17,31 @@ use cairn_store::{Handle, Header, Key, Pending, Stat, Version, Written};
 use super::{Handler, Replica};
 use crate::entry::holds;
 use crate::message::{Op, Refusal, Reply, Response};
+use crate::pieces::is_retagged;
 use crate::policy::Cost;
 use crate::route::Route;
-use crate::{Body, ByteRange};
+use crate::{Body, ByteRange, key};
 
 /// How many changes of epoch one copy follows before it leaves the retrying to its caller.
 const MAX_EPOCHS: usize = 8;
 
 pub(super) type Submit = Box<dyn FnOnce(&Handle) -> Pending<Written> + Send>;
+
+type Commit = Box<dyn FnOnce(&Handle, Header) -> Pending<Written> + Send>;
+
+/// A copy whose bytes are on this disk.
+struct Staged {
+    /// As its source has it.
+    stat: Stat,
+    header: Header,
+    commit: Commit,
+}
+
+impl Staged {
+    fn submit(self, store: &Handle) -> Pending<Written> {
+        (self.commit)(store, self.header)
+    }
+}
 
 impl Handler<'_> {
     pub(super) async fn pull(&self, key: Key, version: Version, from: DiskId) -> Response {
@@ -62,7 +82,7 @@ impl Replica {
         from: DiskId,
         priority: Priority,
     ) -> Result<(), Refusal> {
-        let (mut staged, mut turn): (Option<(Version, Submit)>, _) = (None, None);
+        let (mut staged, mut turn): (Option<Staged>, _) = (None, None);
         for _ in 0..MAX_EPOCHS {
             let route = self.node.route(key)?;
             let source = route.seat_of(from).ok_or(Refusal::Unreachable)?;
@@ -75,31 +95,50 @@ impl Replica {
                 Err(Refusal::Stale(epoch)) if self.node.catch_up(epoch).await => continue,
                 Err(refusal) => return Err(refusal),
             };
-            match &staged {
-                Some((version, _)) if *version == stat.version && !stat.is_damaged() => {}
-                Some(_) => {
+            match (&mut staged, contents) {
+                (Some(staged), _) if staged.stat.version == stat.version && !stat.is_damaged() => {}
+                (Some(staged), Some(contents)) if self.shares_bytes(key, stat, staged.stat) => {
+                    staged.header = self.header_of_copy(key, stat, contents.metadata).await?;
+                    staged.stat = stat;
+                }
+                (Some(_), _) => {
                     staged = None;
                     continue;
                 }
-                None => {
+                (None, contents) => {
                     let mut body = Body::whole(&self.node, key, stat, priority);
                     let metadata = contents.map(|contents| body.start(route, source, contents));
                     // Only now, so that nobody waits behind a source that does not answer. From here
                     // on the body goes to another member if this one falls silent.
                     if priority == Priority::Foreground && turn.is_none() {
-                        turn = Some(self.copies.wait_for(key).await);
+                        turn = self.copies.take(key);
+                        if turn.is_none() && self.is_long(stat) {
+                            // Each version that is kept open takes its whole size on the source.
+                            drop(body);
+                            turn = Some(self.copies.wait_for(key).await);
+                            if holds(self.store.stat(key.clone()).await?, stat.version) {
+                                return Ok(());
+                            }
+                            continue;
+                        } else if turn.is_none() {
+                            turn = Some(self.copies.wait_for(key).await);
+                        }
                     }
-                    if holds(self.store.stat(key.clone()).await?, stat.version) {
+                    let held = self.store.stat(key.clone()).await?;
+                    if holds(held, stat.version) {
                         return Ok(());
                     }
                     if stat.object.is_none() {
                         self.note_date_to_delete(key, stat.version).await?;
                     }
-                    let submit = self.stage(&self.store, key.clone(), stat, metadata, body);
-                    staged = Some((stat.version, submit.await?));
+                    let own = held.filter(|&held| self.shares_bytes(key, stat, held));
+                    staged = Some(match own.zip(metadata.clone()) {
+                        Some((own, metadata)) => self.stage_link(key, stat, metadata, own).await?,
+                        None => self.stage_body(&self.store, key, stat, metadata, body).await?,
+                    });
                 }
             }
-            let submit = |_: &Route| staged.take().map(|(_, submit)| submit(&self.store));
+            let submit = |_: &Route| staged.take().map(|it| it.submit(&self.store));
             match handler.admit(key, submit).await {
                 Ok(written) => {
                     written.ok_or(Refusal::Missing)?.await?;
@@ -112,6 +151,20 @@ impl Replica {
         Err(Refusal::Unreachable)
     }
 
+    /// Whether `later` is a long object that differs from `earlier` only in its tags, and neither is
+    /// known to be damaged.
+    pub(crate) fn shares_bytes(&self, key: &Key, later: Stat, earlier: Stat) -> bool {
+        key::is_object(key)
+            && self.is_long(later)
+            && later.size_bytes() == earlier.size_bytes()
+            && !(later.is_damaged() || earlier.is_damaged())
+            && is_retagged(later, earlier)
+    }
+
+    fn is_long(&self, stat: Stat) -> bool {
+        stat.size_bytes() > self.node.config.window_bytes
+    }
+
     /// Gives this disk an intact `version` of `key`, or a higher one, from whichever peer has it.
     pub(crate) async fn fetch(
         self: &Arc<Self>,
@@ -120,16 +173,17 @@ impl Replica {
         priority: Priority,
     ) -> Result<(), Refusal> {
         let route = self.node.route(key)?;
+        let mut refusal = Refusal::Missing;
         // This disk is among them, since its cache may have what it has not.
         for seat in self.node.by_health(&route, 0, Cost::Disk) {
             let peer = route.disks[seat].disk;
-            if self.copy(key, peer, priority).await.is_ok()
-                && holds(self.store.stat(key.clone()).await?, version)
-            {
-                return Ok(());
+            match self.copy(key, peer, priority).await {
+                Ok(()) if holds(self.store.stat(key.clone()).await?, version) => return Ok(()),
+                Err(Refusal::Full) => refusal = Refusal::Full,
+                _ => {}
             }
         }
-        Err(Refusal::Missing)
+        Err(refusal)
     }
 
     /// Copies an object into a partition in which this disk was rolled back and shows nothing yet. No
@@ -151,30 +205,69 @@ impl Replica {
         key: Key,
         stat: Stat,
         metadata: Option<Bytes>,
-        mut body: Body,
+        body: Body,
     ) -> Result<Submit, Refusal> {
-        let version = stat.version;
-        let Some(object) = stat.object else {
-            return Ok(Self::stage_tombstone(key, version));
-        };
+        let staged = self.stage_body(store, &key, stat, metadata, body).await?;
+        Ok(Box::new(move |store| staged.submit(store)))
+    }
+
+    async fn stage_body(
+        &self,
+        store: &Handle,
+        key: &Key,
+        stat: Stat,
+        metadata: Option<Bytes>,
+        mut body: Body,
+    ) -> Result<Staged, Refusal> {
+        if stat.object.is_none() {
+            let (key, version, attributes) = (key.clone(), stat.version, Default::default());
+            let header = Header { key, version, attributes, metadata: Bytes::new() };
+            let commit: Commit = Box::new(|store, it| store.delete(it.key, it.version));
+            return Ok(Staged { stat, header, commit });
+        }
         let metadata = match metadata {
             Some(metadata) => metadata,
             None => body.open().await?,
         };
-        let version = self.version_of_copy(&key, version).await?;
-        let header = Header { key, version, attributes: object.attributes, metadata };
-        if object.size_bytes <= self.node.config.window_bytes {
+        let header = self.header_of_copy(key, stat, metadata).await?;
+        let commit: Commit = if self.is_long(stat) {
+            let mut upload = store.upload(stat.size_bytes()).await?;
+            while let Some(blocks) = body.next_blocks().await? {
+                upload.append(blocks).await?;
+            }
+            Box::new(move |_, header| upload.commit(header))
+        } else {
             let mut whole = Vec::new();
             while let Some(blocks) = body.next_blocks().await? {
                 whole.extend(blocks);
             }
             let priority = body.priority();
-            return Ok(Box::new(move |store| store.put_at(priority, header, whole)));
-        }
-        let mut upload = store.upload(object.size_bytes).await?;
-        while let Some(blocks) = body.next_blocks().await? {
-            upload.append(blocks).await?;
-        }
-        Ok(Box::new(move |_| upload.commit(header)))
+            Box::new(move |store, header| store.put_at(priority, header, whole))
+        };
+        Ok(Staged { stat, header, commit })
+    }
+
+    /// The same with the bytes of `own`, which this disk has under `key`.
+    async fn stage_link(
+        &self,
+        key: &Key,
+        stat: Stat,
+        metadata: Bytes,
+        own: Stat,
+    ) -> Result<Staged, Refusal> {
+        let header = self.header_of_copy(key, stat, metadata).await?;
+        let parts = vec![(key.clone(), own.version)];
+        Ok(Staged { stat, header, commit: Box::new(|store, header| store.link(header, parts)) })
+    }
+
+    async fn header_of_copy(
+        &self,
+        key: &Key,
+        stat: Stat,
+        metadata: Bytes,
+    ) -> Result<Header, Refusal> {
+        let attributes = stat.object.ok_or(Refusal::Missing)?.attributes;
+        let version = self.version_of_copy(key, stat.version).await?;
+        Ok(Header { key: key.clone(), version, attributes, metadata })
     }
 }

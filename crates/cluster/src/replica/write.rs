@@ -272,10 +272,20 @@ impl Handler<'_> {
 
     /// Each part reached some two replicas, so it may be that none has all of them.
     async fn link(&self, header: Header, parts: Vec<(Key, Version)>, link: Link) -> Response {
-        let link = |store: &Handle| Some(link(store, header.clone(), parts.clone()));
-        match self.write(&header.key, header.version, link).await {
+        let write = |parts: Vec<(Key, Version)>| {
+            self.write(&header.key, header.version, |store| {
+                Some(link(store, header.clone(), parts))
+            })
+        };
+        match write(parts.clone()).await {
             Err(Refusal::Missing) => {}
             response => return response,
+        }
+        if let Some(own) = self.version_with_bytes_of(&header).await {
+            match write(vec![(header.key.clone(), own)]).await {
+                Err(Refusal::Missing) => {}
+                response => return response,
+            }
         }
         let mut fetches = futures::stream::iter(parts.clone())
             .map(|(key, version)| self.fetch_part(key, version))
@@ -283,7 +293,16 @@ impl Handler<'_> {
         while let Some(fetched) = fetches.next().await {
             fetched?;
         }
-        self.write(&header.key, header.version, link).await
+        write(parts).await
+    }
+
+    /// What this disk has under the key, if `header` only changes its tags. That spares a member
+    /// which has missed the claim a copy of it.
+    async fn version_with_bytes_of(&self, header: &Header) -> Option<Version> {
+        let own = self.replica.store.stat(header.key.clone()).await.ok()??;
+        let object = Some(ObjectStat { attributes: header.attributes, ..own.object? });
+        let later = Stat { version: header.version, object };
+        self.replica.shares_bytes(&header.key, later, own).then_some(own.version)
     }
 
     async fn fetch_part(&self, key: Key, version: Version) -> Result<(), Refusal> {

@@ -92,6 +92,7 @@ impl Pull<'_> {
     /// first, or it would be the one that everybody waits for.
     pub async fn copy_all(&self, newer: Vec<(Key, Stat)>, shortfalls: &Mutex<Shortfalls>) {
         let short_bytes = self.host.node.config.window_bytes / 2;
+        self.replace_first_if_tight(&newer, shortfalls).await;
         let (mut short, mut long): (Vec<_>, Vec<_>) =
             newer.into_iter().partition(|(_, stat)| stat.size_bytes() <= short_bytes);
         short.sort_by_key(|(_, stat)| stat.object.map(|object| object.position));
@@ -99,6 +100,40 @@ impl Pull<'_> {
         let PullGroup { short_each, long_each, .. } = *self.group;
         join(self.share(short, short_each, shortfalls), self.share(long, long_each, shortfalls))
             .await;
+    }
+
+    /// A long copy that replaces an object needs room for both, and gives one back. New keys would take
+    /// that room for good. So on a disk that cannot take all of `newer` at once, what frees room goes
+    /// first, and then such copies, one at a time.
+    async fn replace_first_if_tight(&self, newer: &[(Key, Stat)], shortfalls: &Mutex<Shortfalls>) {
+        let (replica, config) = (&self.disk.replica, &self.host.node.config);
+        let sizes = newer.iter().map(|(_, stat)| stat.size_bytes());
+        let wanted_bytes = sizes.fold(replica.headroom_bytes(config), u64::saturating_add);
+        if wanted_bytes <= replica.store.free_bytes() {
+            return;
+        }
+        let (mut freeing, mut replacing) = (Vec::new(), Vec::new());
+        for (key, stat) in newer {
+            let held_bytes = self.held(key).await.map_or(0, |it| it.size_bytes());
+            if held_bytes > 0 && stat.size_bytes() > config.window_bytes {
+                replacing.push((stat.size_bytes().saturating_sub(held_bytes), key, stat));
+            } else if held_bytes > stat.size_bytes() {
+                freeing.push((key.clone(), *stat));
+            }
+        }
+        if replacing.is_empty() {
+            return;
+        }
+        self.share(freeing, self.group.short_each, shortfalls).await;
+        replacing.sort_by_key(|&(growth_bytes, key, _)| (growth_bytes, key));
+        for (_, key, stat) in replacing {
+            let _turn = self.group.turns.wait_for(key).await;
+            self.bring(key, stat, shortfalls).await;
+        }
+    }
+
+    async fn held(&self, key: &Key) -> Option<Stat> {
+        self.disk.replica.store.stat(key.clone()).await.ok()?
     }
 
     /// Keys that another pull is at are left until last, when they have nearly always arrived.
@@ -157,7 +192,10 @@ impl Pull<'_> {
             return Err(Refusal::Unreachable);
         }
         let (node, replica) = (&self.host.node, &self.disk.replica);
-        let size_bytes = stat.size_bytes();
+        let is_linked = stat.size_bytes() > node.config.window_bytes
+            && self.held(key).await.is_some_and(|own| replica.shares_bytes(key, *stat, own));
+        // A link writes only metadata, for which a window is ample.
+        let size_bytes = if is_linked { node.config.window_bytes } else { stat.size_bytes() };
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
         let _room = (size_bytes > 0).then(|| self.claim_room(size_bytes, joining)).transpose()?;
         let turn =

@@ -1,0 +1,180 @@
+//! Copies that take long, or need more room than the headroom.
+
+use cairn_cluster::{Operation, Upkeep};
+use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Crash, Layout, Value, ms, until};
+
+use crate::answered_writes::expect_for_good;
+use crate::full_disks::{fill, unfill};
+use crate::handing_over::rot_byte;
+use crate::stage::*;
+
+/// About twice the headroom.
+const LONG_BYTES: u64 = 40_000;
+
+async fn put_long(stage: &Stage) -> Value {
+    stage.client(WRITER).put(KEY, LONG_BYTES).await.expect("there is room")
+}
+
+fn used_bytes(stage: &Stage, node: NodeId) -> u64 {
+    stage.machine(node).replicas().first().map_or(0, |it| it.store.stats().used_bytes)
+}
+
+/// Leaves a little less than the headroom, as puts do.
+async fn fill_up(stage: &Stage, nodes: &[NodeId]) {
+    for &node in nodes {
+        let capacity_bytes = stage.machine(node).replicas()[0].store.capacity_bytes();
+        fill(stage, node, capacity_bytes / 50).await;
+    }
+}
+
+/// Changes the tags after every few windows that C reads, until the cluster is whole or C could have
+/// made several copies. Gives the most that any disk has used.
+async fn tag_while_c_copies(stage: &Stage) -> u64 {
+    let mut most_bytes = 0;
+    for turn in 0..100 {
+        let reads = stage.hold(C, [A, B], "Read");
+        sleep(ms(100)).await;
+        stage.client(WRITER).set_tags(KEY).await.ok();
+        sleep(ms(100)).await;
+        most_bytes =
+            [A, B, C].map(|it| used_bytes(stage, it)).into_iter().fold(most_bytes, u64::max);
+        if turn > 10 && stage.trouble().is_none() {
+            break;
+        }
+        reads.release();
+    }
+    most_bytes
+}
+
+#[test]
+fn a_copy_ends_though_the_tags_keep_changing() {
+    for is_wiped in [false, true] {
+        holds(async move |stage| {
+            stage.machine(C).stop().await;
+            let value = put_long(&stage).await;
+            if is_wiped {
+                stage.wipe(C)
+            } else {
+                stage.machine(C).start()
+            }
+            tag_while_c_copies(&stage).await;
+            assert_eq!(stage.trouble(), None, "the copy has not ended");
+            stage.machine(A).crash(Crash::Power);
+            assert_eq!(stage.client(READER).get_tags(KEY).await, Ok(()));
+            stage.machine(A).start();
+            expect_for_good(&stage, Some(value)).await
+        });
+    }
+}
+
+/// A disk may hold the object, its claim, and one version each for a round and for two commits.
+#[test]
+fn commits_that_wait_for_a_copy_hold_no_room_on_its_sources() {
+    holds(async |stage| {
+        stage.machine(C).stop().await;
+        put_long(&stage).await;
+        stage.machine(C).start();
+        let copies = tag_while_c_copies(&stage).await / LONG_BYTES;
+        assert!(copies <= 5, "the object has counted {copies} times");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_full_disk_catches_up_with_the_tags_of_a_long_object() {
+    holds(async |stage| {
+        let value = put_long(&stage).await;
+        stage.until_whole().await?;
+        fill_up(&stage, &[C]).await;
+        stage.machine(C).stop().await;
+        stage.client(WRITER).set_tags(KEY).await.expect("two are well");
+        stage.machine(C).start();
+        stage.until_whole().await?;
+        stage.machine(A).crash(Crash::Power);
+        assert_eq!(stage.client(READER).get_tags(KEY).await, Ok(()));
+        stage.machine(A).start();
+        expect_for_good(&stage, Some(value)).await
+    });
+}
+
+fn listing_as_in_production(layout: &mut Layout) {
+    layout.upkeep.first_listing_writes = Upkeep::default().first_listing_writes;
+}
+
+#[test]
+fn a_full_disk_copies_a_long_overwrite_before_new_keys_take_the_room_for_it() {
+    holds_with(listing_as_in_production, async |stage| {
+        let client = stage.client(WRITER);
+        put_long(&stage).await;
+        for number in 0..100 {
+            client.put(&format!("old-{number}"), 500).await.expect("there is room");
+        }
+        stage.until_whole().await?;
+        fill_up(&stage, &[A, B, C]).await;
+        stage.machine(C).stop().await;
+        for number in 0..100 {
+            client.delete(&format!("old-{number}")).await.expect("a delete needs no room");
+        }
+        let value = put_long(&stage).await;
+        for number in 0..50 {
+            client.put(&format!("new-{number}"), 500).await.expect("there is room");
+        }
+        stage.machine(C).start();
+        stage.until_whole().await?;
+        expect_for_good(&stage, Some(value)).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: a disk that needs no more room than its peers stays behind")]
+fn known_issue_a_full_disk_cannot_copy_a_long_overwrite_that_it_has_missed() {
+    holds(async |stage| {
+        put_long(&stage).await;
+        stage.until_whole().await?;
+        let rounds = stage.hold_rounds(C);
+        let cut = stage.cut(WRITER, [C]);
+        put_long(&stage).await;
+        fill_up(&stage, &[A, B, C]).await;
+        drop((cut, rounds));
+        let is_whole = stage.until_whole().await.is_ok();
+        assert!(is_whole, "a disk that needs no more room than its peers stays behind");
+        Ok(())
+    });
+}
+
+async fn rot_on_a_full_disk(stage: &Stage) -> Played {
+    put_long(stage).await;
+    stage.until_whole().await?;
+    fill_up(stage, &[A, B, C]).await;
+    rot_byte(stage, &[A], 20_000).await;
+    stage.order(Operation::Scrub).await?;
+    until("the rot is found", || stage.trouble().is_some()).await
+}
+
+#[test]
+fn a_repair_that_lacks_room_says_so_and_ends_once_there_is_some() {
+    holds_uncached(async |stage| {
+        rot_on_a_full_disk(&stage).await?;
+        let host = stage.machine(A).host().expect("it runs");
+        let repair = || host.node().jobs().into_iter().find(|it| it.name == "repair");
+        until("it waits", || repair().is_some_and(|it| !it.waiting_for.is_empty())).await?;
+        let repair = repair().expect("it waits");
+        assert_eq!(repair.waiting_for, ["room on the disk"]);
+        assert!(repair.last_error.is_some_and(|it| it.starts_with("no room")));
+        unfill(&stage, A).await;
+        stage.until_whole().await
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: the damage stays, though both peers have intact copies")]
+fn known_issue_a_full_disk_cannot_repair_a_long_object() {
+    holds_uncached(async |stage| {
+        rot_on_a_full_disk(&stage).await?;
+        let is_whole = stage.until_whole().await.is_ok();
+        assert!(is_whole, "the damage stays, though both peers have intact copies");
+        Ok(())
+    });
+}
