@@ -1,6 +1,6 @@
 # Changing a long object's tags keeps a catch-up or a rebuild from ending
 
-Kind: hang or crash. Status: fixed. Found by: a tester.
+Kind: hang or crash. Status: partly fixed. Found by: a tester.
 
 ## How it showed
 
@@ -21,10 +21,16 @@ In `replica/copy.rs` and `replica/write.rs`, for objects longer than a window:
 - A copy or a commit links the disk's own bytes, if it has an earlier such version that is not known to be damaged.
 - A copy that must wait for its turn first lets go of its source.
 
+## What is left
+
+Until the copy ends, up to three run side by side: the round's, and those for the commits of the object and of its claim. Each counts in full on the target, and on a source whose version has been replaced.
+In the case above, the cluster is now whole within 10 s, but in one run of two, one put of 38 got 507 meanwhile. A cure would be for the store to count shared chunks once. That was not tried.
+
 ## Test
 
-In `crates/sim/tests/cluster/long_copies.rs`: `a_copy_ends_though_the_tags_keep_changing` and `commits_that_wait_for_a_copy_hold_no_room_on_its_sources`.
+In `crates/sim/tests/cluster/long_copies.rs`: `a_copy_ends_though_the_tags_keep_changing` and `commits_that_wait_for_a_copy_hold_no_room_on_its_sources`, in which the object had counted 31 times.
+For what is left, `known_issue_an_object_counts_more_than_twice_if_its_tags_change_while_it_is_copied`.
 
 ## Cost
 
-A copy that has waited opens its source once more. While the one long copy lasts, a source still keeps up to three replaced versions open (for the round, the object's commit and the claim's), and each counts in full.
+A copy that has waited opens its source once more.

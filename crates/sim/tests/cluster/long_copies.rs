@@ -69,17 +69,27 @@ fn a_copy_ends_though_the_tags_keep_changing() {
     }
 }
 
-/// A disk may hold the object, its claim, and one version each for a round and for two commits.
-#[test]
-fn commits_that_wait_for_a_copy_hold_no_room_on_its_sources() {
-    holds(async |stage| {
+fn counts_while_it_is_copied(most_times: u64) {
+    holds(async move |stage| {
         stage.machine(C).stop().await;
         put_long(&stage).await;
         stage.machine(C).start();
-        let copies = tag_while_c_copies(&stage).await / LONG_BYTES;
-        assert!(copies <= 5, "the object has counted {copies} times");
+        let times = tag_while_c_copies(&stage).await / LONG_BYTES;
+        assert!(times <= most_times, "the object has counted {times} times");
         Ok(())
     });
+}
+
+/// A disk may hold the object, its claim, and one version each for a round and for two commits.
+#[test]
+fn commits_that_wait_for_a_copy_hold_no_room_on_its_sources() {
+    counts_while_it_is_copied(5);
+}
+
+#[test]
+#[should_panic(expected = "all say: the object has counted N times")]
+fn known_issue_an_object_counts_more_than_twice_if_its_tags_change_while_it_is_copied() {
+    counts_while_it_is_copied(2);
 }
 
 #[test]
