@@ -1,0 +1,36 @@
+# Changing a long object's tags keeps a catch-up or a rebuild from ending
+
+Kind: hang or crash. Status: partly fixed. Found by: a tester.
+
+## How it showed
+
+A node had missed the put of a 400 MiB object, or its disk was blank, and a client changed that object's tags more often than it takes to copy.
+The cluster was not whole until the changes stopped. Meanwhile healthy disks showed up to 486% used, and puts of other keys got 507.
+
+## Cause
+
+A change of tags is a new version of the same bytes, and a member that cannot commit it is put on record as behind, which begins an epoch. A copy that outlasts its epoch asks its source again. It found another version, and threw its bytes away.
+
+Each commit on that member started a copy too, of the object or of its claim. These waited their turns with the source's version open, and a version that is open and has been replaced counts in full.
+
+## Fix
+
+In `replica/copy.rs` and `replica/write.rs`, for objects longer than a window:
+
+- If the source's new version differs only in its tags (`is_retagged`), the staged bytes are committed with that version and its metadata. A copy is still written only in an epoch in which the source had it.
+- A copy or a commit links the disk's own bytes, if it has an earlier such version that is not known to be damaged.
+- A copy that must wait for its turn first lets go of its source.
+
+## What is left
+
+Until the copy ends, up to three run side by side: the round's, and those for the commits of the object and of its claim. Each counts in full on the target, and on a source whose version has been replaced.
+In the case above, the cluster is now whole within 10 s, but in one run of two, one put of 38 got 507 meanwhile. A cure would be for the store to count shared chunks once. That was not tried.
+
+## Test
+
+In `crates/sim/tests/cluster/long_copies.rs`: `a_copy_ends_though_the_tags_keep_changing` and `commits_that_wait_for_a_copy_hold_no_room_on_its_sources`, in which the object had counted 31 times.
+For what is left, `known_issue_an_object_counts_more_than_twice_if_its_tags_change_while_it_is_copied`.
+
+## Cost
+
+A copy that has waited opens its source once more.
