@@ -11,5 +11,6 @@ Kind: wrong answer. Status: fixed. Found by: a tester.
 **Tests.** `a_node_that_is_cut_off_does_not_speak_for_a_bucket_that_was_removed` and `questions_about_a_bucket_are_answered_while_the_registry_and_a_node_are_away`, in `crates/cairn/tests/faults/buckets.rs`. `without_the_registry_a_current_map_takes_most_nodes_and_has_a_buckets_first_cors_rules`, in `crates/cluster/src/tests/buckets.rs`.
 
 **Cost.** While the registry is up, one read of it for such a listing. While it is down, each of these requests costs two rounds of calls to all nodes, of which concurrent requests share the second. They get 503 if half of the nodes are away as well.
+While it hangs, such a listing takes 3 to 6 s, and a tester's 200 clients that sent nothing else made other listings take 2 s.
 
 **Not covered.** Rights and browsers' preflights still go by the node's own map, as [access.md](../../docs/access.md#when-a-change-takes-effect) says. And by reading the code: peers keep only 256 changes to hand on, so a node without the registry that lags by more, with no change of shape among them, can miss a bucket's first CORS rules.

@@ -41,6 +41,8 @@ delays its acknowledgement to send it with the answer. So a write is now acknowl
 - Two system calls and one bare TCP segment for each write, and an uncontended lock for each use of a socket. It was not timed.
 - A client that shuts down its sending side and then waits gets 503 for a write. A node cannot tell that from a close. Two helpers of our own tests did so; no client that we test with does.
 - A copy or a completion whose client always gives up before it has its version now never happens. Before, it happened unseen. Such a client needs a longer timeout.
+- A put whose sender leaves during its reservation is a put that failed: until the key is written again or compared, its conditional writes and tags [need all three members](../../docs/conditional-writes.md).
+  A second tester showed that the first fix did that for every abandoned put. So a write also asks before it reserves (`a_put_whose_sender_has_left_already_does_not_make_tags_need_every_member`).
 - A removal of a bucket that is abandoned halfway leaves it closed, as a crash would, until the next write has waited and opened it.
 
 ## What is left
@@ -52,3 +54,6 @@ No node can prevent that. Take two runs. In one, a client sends a delete, gives 
 Until the FIN arrives, every node receives the same bytes at the same times in both. So a node that refuses the delete in the first refuses it in the second, and no wait is long enough, as a FIN can be later still.
 It would have to refuse every write that another may have overtaken on the way, and a request does not say when it was sent: a signature's date is in whole seconds by the client's clock, may be 15 minutes off, and in a presigned URL may be a week old.
 A deadline on that date would narrow the gap and not close it, and would refuse clients whose clocks S3 accepts. Only the client can close it, by sending `If-Match` or `If-None-Match`.
+
+An operator's command that is abandoned after it has asked for its sender also goes on. A tester paused a node within 4 ms of a `drain`, and in 38 tries of 300 the drain followed a later `undrain`.
+Asking again would only narrow that, since an `undrain` that finds nothing to do makes no change for the drain's swap to conflict with. No fix was tried. Test: `known_issue_a_drain_that_is_abandoned_on_its_way_to_the_registry_follows_an_undrain`.

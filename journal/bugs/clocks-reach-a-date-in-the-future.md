@@ -33,7 +33,7 @@ and `a_date_that_was_crowded_out_is_not_shared_as_the_clocks_reach_it`. The unit
 
 None of this was timed.
 
-- Such a write, or a conditional delete, waits for up to 2 s. With right clocks, a key's second write within one second waits for the end of that second if one of its voters missed the first, has restarted or has just joined. The scene `a_get_that_is_writing_back_to_a_silent_member_…` met this, and now begins a second later.
+- Such a write, or a conditional delete, waits for up to 2 s, and may wait again after it has asked the voters anew: a tester saw 2.6 s in all. With right clocks, a key's second write within one second waits for the end of that second if one of its voters missed the first, has restarted or has just joined. The scene `a_get_that_is_writing_back_to_a_silent_member_…` met this, and now begins a second later.
 - A disk keeps about 100 bytes for each key that was written in the last two seconds.
 - With `memory_snapshots = false` only two members vote, so each member looks the key up once more when it commits (`on_physical_machines_overwrites_through_different_nodes_do_not_wait`).
 - Voters of the last release call every date fresh. So the bug stays until a key's nodes are upgraded, and until then a busy key that is 15 minutes ahead may keep its date for longer than a second.

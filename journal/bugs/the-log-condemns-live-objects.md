@@ -13,3 +13,5 @@ A listing of uploads that reaches a disputed one still answers `PossiblyStale` a
 **Tests.** `the_log_does_not_condemn_an_object_of_which_only_an_old_copy_is_disputed` and `the_log_names_a_disputed_upload_and_to_obey_it_keeps_the_object`, in `crates/cluster/src/tests/disputes.rs`.
 
 **Cost.** A script that looks for the old words must be changed.
+
+A second tester found that the new line escaped combining marks, so that a Thai name could not be copied from it (`the_log_has_a_name_as_it_is_written_but_for_line_breaks`).

@@ -47,14 +47,23 @@ pub(crate) fn piece_of(map: &Map, count: u32, key: &[u8]) -> Option<PartitionId>
     map.partitioner().split_to(count).partition_of(key.bucket, key.group())
 }
 
+/// Unlike `{:?}`, this leaves combining marks alone, so that the name can be copied into a command.
+fn quoted(name: &str) -> String {
+    let escape = |it: char| match it.is_control() || matches!(it, '"' | '\\') {
+        true => it.escape_debug().to_string(),
+        false => it.to_string(),
+    };
+    format!("\"{}\"", String::from_iter(name.chars().map(escape)))
+}
+
 /// What to tell an operator when a copy of `key` becomes disputed. Another disk may have a later
 /// write, or a client may make one, so only a read can say whether anything is to be done.
 pub(crate) fn dispute_notice(map: &Map, key: &[u8]) -> String {
     let Some(key) = Parsed::of(key) else { return "a copy of a record is disputed".into() };
-    let name = String::from_utf8_lossy(key.name);
+    let name = quoted(&String::from_utf8_lossy(key.name));
     let place = match map.bucket(key.bucket) {
-        Some(bucket) => format!("{name:?} in bucket {:?}", bucket.name),
-        None => format!("{name:?} in the bucket with id {}", key.bucket.0),
+        Some(bucket) => format!("{name} in bucket {:?}", bucket.name),
+        None => format!("{name} in the bucket with id {}", key.bucket.0),
     };
     match (key.kind, key.upload()) {
         (Kind::Object, _) => format!(

@@ -246,7 +246,7 @@ mod tests {
     }
 
     #[test]
-    fn with_right_clocks_no_write_waits() {
+    fn with_right_clocks_and_a_voter_that_saw_each_write_none_waits() {
         for gap_ms in 1..2_100 {
             let mut key = Key::default();
             assert!((1..50).all(|it| key.write(it * gap_ms, 9_000 + it * gap_ms).1 == 0));

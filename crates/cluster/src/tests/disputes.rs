@@ -78,3 +78,11 @@ async fn the_log_names_a_disputed_upload_and_to_obey_it_keeps_the_object() {
     assert_eq!(client.abort_upload(bucket, "k", id).await, Err(Error::NoSuchUpload));
     assert_eq!((list().await, stage.get("k").await), (Ok(vec![]), Ok(body(1, 10))));
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_log_has_a_name_as_it_is_written_but_for_line_breaks() {
+    let (stage, name) = (Stage::new().await, "รูป\n");
+    stage.put(name, &body(1, 10)).await.unwrap();
+    let log = dispute(&stage, &key::object(&stage.bucket, name).unwrap(), &[1]).await;
+    assert!(log.contains(r#"object "รูป\n" in"#), "{log}");
+}

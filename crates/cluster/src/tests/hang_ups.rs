@@ -116,3 +116,12 @@ async fn a_change_of_a_bucket_is_not_tried_again_once_its_sender_has_left() {
     let map = stage.client.node.refresh().await.unwrap();
     assert_eq!(map.bucket(id).unwrap().cors, "later");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_put_whose_sender_has_left_already_does_not_make_tags_need_every_member() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(0, 10)).await.unwrap();
+    assert!(abandon(0, stage.put("k", &body(1, 10)), async {}).await);
+    stage.down(&[3]);
+    stage.client.change_tags(&stage.bucket, "k", |_| Some("tags".into())).await.unwrap();
+}

@@ -1,8 +1,10 @@
 //! Operators whose commands race, or stand in the way of healing.
 
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Operation, Sender};
 use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Layout, Workload, World, script, until_nothing};
@@ -74,5 +76,30 @@ fn a_rebuild_that_only_a_drained_disk_could_take_says_so_and_ends_after_an_undra
         until_nothing(is_silent).await?;
         stage.order(Operation::Undrain(vec![drained])).await?;
         stage.until_whole().await
+    });
+}
+
+/// The undrain finds nothing to do and makes no change, so the drain's swap still succeeds.
+#[test]
+#[should_panic(expected = "all say: an abandoned drain has followed an undrain")]
+fn known_issue_a_drain_that_is_abandoned_on_its_way_to_the_registry_follows_an_undrain() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let (disks, is_connected) = (vec![stage.disk(A).id], Arc::new(AtomicBool::new(true)));
+        let (drain, seen) = (Operation::Drain(disks.clone()), is_connected.clone());
+        let swap = stage.hold_change(WRITER, "SetDraining");
+        let machine = stage.machine(WRITER);
+        let drained = machine.perform(|host| {
+            Sender::new(move || seen.load(Relaxed))
+                .scope(async move { host.operate(drain).await.ok() })
+        });
+        let undrain = async {
+            stage.until_caught(&swap, 1).await?;
+            is_connected.store(false, Relaxed);
+            stage.order(Operation::Undrain(disks)).await.map(|()| swap.release())
+        };
+        futures::join!(drained, undrain).1?;
+        assert!(!stage.disk(A).draining, "an abandoned drain has followed an undrain");
+        Ok(())
     });
 }

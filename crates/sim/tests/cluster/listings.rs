@@ -3,11 +3,12 @@
 use cairn_cluster::ListQuery;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
-use cairn_sim::cluster::ms;
+use cairn_sim::cluster::{ms, until};
 
 use crate::stage::*;
 
 const SCANS: &str = "pages asked of the stale disk";
+const READS: &str = "keys that were read singly";
 const DELETED: u64 = 200;
 
 fn in_one_folder(number: u64) -> String {
@@ -33,9 +34,13 @@ async fn list_beside_a_stale_disk(
         writer.delete(name).await.expect("two members are enough");
     }
     drop(missed);
+    stage.restart(C);
+    until("C has begun to catch up", || stage.disk(C).behind.is_empty()).await?;
     let _watch = stage.network.hold(|it| {
         if it.from == READER && it.to == C && (it.text)().starts_with("Scan") {
             trace::count(SCANS);
+        } else if it.from == READER && it.to == C && (it.text)().starts_with("Stat") {
+            trace::count(READS);
         }
         false
     });
@@ -66,5 +71,16 @@ fn nor_do_many_stale_folders_take_a_round_each() {
     holds(async |stage| {
         let name = |number| format!("b{number:03}/0");
         list_beside_a_stale_disk(stage, name, &["b100/1", "b100/2"], &["a/", "b100/", "c/"]).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: the listing has waited for a read of each stale key")]
+fn known_issue_a_listing_reads_each_stale_key_singly() {
+    holds(async |stage| {
+        list_beside_a_stale_disk(stage, in_one_folder, &[], &["a/", "c/"]).await?;
+        let reads = trace::counted(READS);
+        assert!(reads < DELETED / 2, "the listing has waited for a read of each stale key");
+        Ok(())
     });
 }

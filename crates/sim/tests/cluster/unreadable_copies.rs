@@ -251,3 +251,19 @@ fn the_advice_of_status_ends_the_wait_for_an_unreadable_copy() {
         Ok(())
     });
 }
+
+/// `cluster` seed 37044732050207. No partition has a trouble, and the node says what its drive needs.
+#[test]
+fn a_successor_that_has_not_opened_waits_for_a_blank_drive_if_a_kept_copy_comes_back() {
+    holds_uncached(async |stage| {
+        drop(drain_while_unreadable(&stage, 1).await?);
+        let (old, image) = (stage.disk(A).id, stage.snapshot(A));
+        let unopened = stage.hold_change(A, "OpenDisk");
+        stage.wipe(A);
+        until("it has a successor", || stage.disk(A).id != old).await?;
+        stage.bring_back(A, image);
+        drop(unopened);
+        let told = || stage.machine(A).host().map(|it| format!("{}", it.disks()[0].1));
+        until("it says why", || told().is_some_and(|it| it.contains("blank drive"))).await
+    });
+}
