@@ -37,14 +37,14 @@ Writing the refusal tests from the promise, rather than from the code, found thr
 
 ## SIGKILL
 
-This found no bug. At full length F1 made ten turnovers with 1,021,861 acknowledged writes and
+This found no bug. At full length the test of garbage collection made ten turnovers with 1,021,861 acknowledged writes and
 2,260,467 checked gets, through 116 kills: 22 aimed at moves, 27 at resets, 25 at checkpoints, 22
 in the opening and 20 at any time. Another 89,995 puts were refused as the disk was full, because
-uploads in flight reserve room. F2 made 15 rounds, each a kill with at least 20,000 unflushed batches
+uploads in flight reserve room. The test of unflushed writes made 15 rounds, each a kill with at least 20,000 unflushed batches
 written (about 24,000 requests unanswered) and a second kill after a short chain. Both together took
 8 minutes. A store built to acknowledge before it flushes is caught, which a test shows.
 
-The fault layer needed one change for F2. It aimed "drop exactly one" by the number of writes before
+The fault layer needed one change for the second. It aimed "drop exactly one" by the number of writes before
 the previous flush, which after any pause is a handful, so a chain of 20,000 would always have been
 cut near its start. It now remembers bursts for a few flushes.
 

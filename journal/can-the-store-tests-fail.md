@@ -35,7 +35,7 @@ Two of these taught us something.
 ## Mutants
 
 `cargo-mutants` made 436 mutants of `scheduler.rs`, `recovery.rs`, `log/replay.rs` and `store/{reclaim,sweep,survey}.rs`. To keep it to half
-an hour it ran against a cut-down suite: the named tests, 120 to 250 seeds, and no F1 or F2. A mutant that loops for ever counts as caught.
+an hour it ran against a cut-down suite: the named tests, 120 to 250 seeds, and none of the tests at scale. A mutant that loops for ever counts as caught.
 
 The first pass showed a real hole. **Nothing tested recovery on a disk that misreads**: removing every retry, choosing the older of two roots,
 or searching only a short way past damage all survived, as random scenarios with flaky reads excuse a lost tail. That gave `tests/store/opening.rs`.
@@ -90,4 +90,4 @@ The last is barely tested. Nor do these seeds draw a disk that seeks, so the ord
 
 At 0c994ab, 60,000 fresh seeds gave **1,078,146 crashes and no violation**: 75,705 in mid-move, 227,958 in a checkpoint and 501,634 in recovery, and 213,020 on a disk that seeks. 1,052 resets raced
 a read, and 2.7 million puts were refused as full. There were only 24 stalls, since [their commonest cause is gone](room-on-a-full-disk.md#why-puts-waited), so it is now the test of a disk that is kept full that
-exercises them. F1 passed on a real file at full length, with 133 kills.
+exercises them. The test of crashes during garbage collection passed on a real file at full length, with 133 kills.

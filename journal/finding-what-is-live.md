@@ -27,7 +27,7 @@ hundred readers of a deleted 2 GB object would have made the disk look full.
 
 ## Measured
 
-F1, simulated: 256 MiB in 1,024 extents, held at 85% through ten turnovers with 2,000 requests in flight. 38 crashes, 36 of them in mid-move;
+Crashes during garbage collection, simulated: 256 MiB in 1,024 extents, held at 85% through ten turnovers with 2,000 requests in flight. 38 crashes, 36 of them in mid-move;
 48,658 extents reclaimed and 51,462 reset; 32 resets had to wait for a read; 1.29 million objects read back. No pointer into a reset extent.
 
 Writers stalled 136 times in that run, and each time a checkpoint or a merge made room. That is a sign that the floor under moves is

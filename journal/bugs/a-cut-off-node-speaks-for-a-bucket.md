@@ -12,4 +12,16 @@ Kind: wrong answer. Status: fixed. Found by: a tester.
 
 **Cost.** While the registry is up, one read of it for such a listing. While it is down, each of these requests costs two rounds of calls to all nodes, of which concurrent requests share the second. They get 503 if half of the nodes are away as well.
 
-**Not covered.** Rights and browsers' preflights still go by the node's own map, as [access.md](../../docs/access.md#when-a-change-takes-effect) says. And by reading the code: peers keep only 256 changes to hand on, so a node without the registry that lags by more, with no change of shape among them, can miss a bucket's first CORS rules.
+**Not covered.** Rights and browsers' preflights still go by the node's own map, as [access.md](../../docs/access.md#when-a-change-takes-effect) says.
+
+## Peers that no longer have the changes
+
+**How it showed.** A node without the registry answered `NoSuchCORSConfiguration` of a bucket's first rules, which had been acknowledged. It lagged by over 256 changes, with none of shape among them. A tester saw the same on real processes after its peers had restarted.
+
+**Cause.** A node keeps the last 256 changes since it started. It gave an empty list both to a peer that lacked nothing and to one that lacked more than that.
+
+**Fix.** It refuses the second (`Follower::deltas_after`), and so does not count among the most nodes. A node of an earlier release still gives the empty list.
+
+**Test.** `without_the_registry_a_node_that_lags_by_more_than_its_peers_keep_has_no_current_map`, in `crates/cluster/src/tests/buckets.rs`.
+
+**Cost.** Such a node answers these requests with 503 until it reaches the registry, even if none of the changes concerned a bucket.

@@ -41,9 +41,9 @@ Each has a `known_issue_` test in `clocks.rs`. All take an object that is dated 
 | An object that an earlier release deleted is followed by an earlier date. | That release kept the date nowhere: it leaves the same tombstone whatever the date was. Only dating every new object ahead would cover it. |
 | If a disk has deleted over 2,048 objects whose dates are still ahead, its new objects are dated ahead too, by 15 minutes at most. So are those of a bucket that is made again, if the old one had over 512. | Clocks can go back at any time, so any date may come to matter. To be exact, a disk would have to keep one for every name that it has ever deleted. With less, a forgotten name gets either a date that may be too late or one that may be too early, and only the second gives 304 for new bytes. |
 | In that case, or with half as many wild dates, a forgotten date that is over 15 minutes ahead is followed by an earlier one. | The same. To follow it would date every new object on that disk as far ahead, which may be years. |
-| In that case, a forgotten date is shared if it is crowded out and its name is put again, both in the second in which the clocks reach it. This is by reading, and has no test of its own. | The same. The bound has only just risen, as it does when sound dates are deleted by the thousand. |
+| In that case, a forgotten date is shared if it is crowded out and its name is put again, both in the second in which the clocks reach it. | The same. The bound has only just risen, as it does when sound dates are deleted by the thousand. Never to share a bound's second would make every new object on such a disk wait. |
 
-The last two cannot both be mended in bounded room. Let *n* names be put and deleted while all clocks agree, each with one of two dates, and then let the clocks go back.
+The second and third cannot both be mended in bounded room. Let *n* names be put and deleted while all clocks agree, each with one of two dates, and then let the clocks go back.
 Until that moment nothing tells this from a sound history, so a disk must treat it like one. A disk that keeps fewer than *n* bits is then in the same state after two histories in which some name had different dates.
 The next object of that name gets the same date in both, so it is either too early for one or needlessly ahead for the other. Room that grows with every name ever deleted would mend both, but then deleting would no longer free a disk.
 The first is the same with no bits kept.

@@ -39,7 +39,7 @@ delays its acknowledgement to send it with the answer. So a write is now acknowl
 ## Cost
 
 - Two system calls and one bare TCP segment for each write, and an uncontended lock for each use of a socket. It was not timed.
-- A client that shuts down its sending side and then waits gets 503 for a write. A node cannot tell that from a close. Two helpers of our own tests did so; no client that we test with does.
+- A client that shuts down its sending side and then waits gets 503 for a write. A node cannot tell that from a close. Two functions in our own tests did so; no client that we test with does.
 - A copy or a completion whose client always gives up before it has its version now never happens. Before, it happened unseen. Such a client needs a longer timeout.
 - A removal of a bucket that is abandoned halfway leaves it closed, as a crash would, until the next write has waited and opened it.
 

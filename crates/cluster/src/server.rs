@@ -82,9 +82,13 @@ impl Service for Server {
             Request::Replica(target, op) => Box::pin(async move {
                 self.replica(target.disk).ok_or(Refusal::Unreachable)?.serve(from, target, op).await
             }),
-            Request::Deltas(after) => {
-                Box::pin(async move { Ok(Reply::Deltas(self.node.follower.deltas_after(after))) })
-            }
+            Request::Deltas(after) => Box::pin(async move {
+                self.node
+                    .follower
+                    .deltas_after(after)
+                    .map(Reply::Deltas)
+                    .ok_or(Refusal::Unreachable)
+            }),
             Request::Propose(head, changes) => Box::pin(async move {
                 self.node.follower.gather(head, changes).await.map_err(|_| Refusal::Unreachable)
             }),

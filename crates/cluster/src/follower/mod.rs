@@ -152,11 +152,12 @@ impl Follower {
         last.1.clone().map(|()| self.map())
     }
 
-    /// What a peer at `position` lacks, as far as it is still kept here.
-    pub fn deltas_after(&self, position: Position) -> Vec<Entry> {
+    /// What a peer at `position` lacks. `None` if that is not kept here.
+    pub fn deltas_after(&self, position: Position) -> Option<Vec<Entry>> {
         let log = self.log.lock();
         let lacking = log.recent.iter().skip_while(|(before, _)| *before != position);
-        lacking.map(|(_, entry)| entry.clone()).collect()
+        let lacking: Vec<_> = lacking.map(|(_, entry)| entry.clone()).collect();
+        (!lacking.is_empty() || position.epoch >= log.head.epoch).then_some(lacking)
     }
 
     /// Applies those of `entries` that go on from here, whoever they came from.

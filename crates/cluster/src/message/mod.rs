@@ -78,7 +78,7 @@ impl Call {
 pub(crate) enum Request {
     /// For the replica on one disk.
     Replica(Target, Op),
-    /// The changes to the map after this position. Gives [`Reply::Deltas`].
+    /// The changes to the map after this position. Gives [`Reply::Deltas`], if they are still kept.
     Deltas(Position),
     /// Propose these changes, for a node whose map is at this position. Gives [`Reply::Verdicts`].
     Propose(Position, Vec<Change>),

@@ -186,6 +186,25 @@ async fn without_the_registry_a_current_map_takes_most_nodes_and_has_a_buckets_f
     assert_eq!(map.bucket(stage.bucket.id).unwrap().cors, "rules");
 }
 
+#[tokio::test(start_paused = true)]
+async fn without_the_registry_a_node_that_lags_by_more_than_its_peers_keep_has_no_current_map() {
+    let stage = Stage::new().await;
+    stage.nodes[0].set_cors(stage.bucket.id, "rules".into()).await.unwrap();
+    let key = crate::key::object(&stage.bucket, "k").unwrap();
+    for _ in 0..300 {
+        let route = stage.nodes[0].node.route(&key).unwrap();
+        stage.change(Change::Fence { partition: route.partition, epoch: route.epoch }).await;
+    }
+    stage.world.registry_down.store(true, Relaxed);
+    let cors = async || {
+        let map = stage.client.current_map().await?;
+        Ok(map.bucket(stage.bucket.id).unwrap().cors.clone())
+    };
+    assert_eq!(cors().await, Err(Error::Unavailable));
+    stage.world.registry_down.store(false, Relaxed);
+    assert_eq!(cors().await, Ok("rules".into()));
+}
+
 /// The call to its own disk is noting the object's date, under a lock, when the others say that the
 /// bucket has been closed. Removing the bucket takes that lock too.
 #[tokio::test(start_paused = true)]

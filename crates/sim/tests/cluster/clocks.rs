@@ -863,3 +863,28 @@ fn a_date_that_was_crowded_out_is_not_shared_as_the_clocks_reach_it() {
         Ok(())
     });
 }
+
+/// The voters see their bound rise, as it does when sound dates are deleted by the thousand.
+#[test]
+#[should_panic(expected = "all say: the new object passes for the old")]
+fn known_issue_a_date_that_is_crowded_out_just_as_the_clocks_reach_it_is_shared() {
+    holds(async |stage| {
+        put_and_delete(&stage, ["earlier"], 30_000).await;
+        let old_ms = put_ahead(&stage, 60_000).await?;
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        // Just enough to crowd out the earlier one, so that the key's date is the next to go.
+        for name in many_names("later") {
+            put_and_delete(&stage, [name], TEN_MINUTES_MS).await;
+            let notes = date_notes(&stage, B).await;
+            if notes.iter().all(|(_, it)| it.version.counter >= old_ms / 1000) {
+                break;
+            }
+        }
+        restart_members(&stage).await?;
+        until_clocks_reach(&stage, old_ms, 100).await;
+        put_and_delete(&stage, ["last"], 0).await;
+        stage.put().await?;
+        expect_a_later_second(&stage, old_ms).await;
+        Ok(())
+    });
+}

@@ -1,4 +1,4 @@
-//! F3: a disk fails at 85% full, and is rebuilt while its keys are written and nodes crash.
+//! A disk fails at 85% full, and is rebuilt while its keys are written and nodes crash.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;

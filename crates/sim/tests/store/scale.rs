@@ -25,7 +25,7 @@ fn setup(seed: u64, extent_bytes: u32, keys: u32, largest_bytes: u32, config: Co
 }
 
 #[test]
-fn f1_gc_at_85_percent_never_leaves_a_pointer_into_a_reset_extent() {
+fn gc_at_85_percent_never_leaves_a_pointer_into_a_reset_extent() {
     overwrite_a_full_disk(1);
 }
 
@@ -90,7 +90,7 @@ fn overwrite_a_full_disk(seed: u64) {
 /// Every chunk and every record is a batch of its own, chained to the one before, and each key is
 /// written several times.
 #[test]
-fn f2_two_crashes_among_20_000_partly_flushed_writes_bring_back_nothing_stale() {
+fn two_crashes_among_20_000_partly_flushed_writes_bring_back_nothing_stale() {
     const WRITES: usize = 20_000;
     let config = Config { batch_bytes: 0, window_bytes: u64::MAX, ..Config::default() };
     for seed in 0..6 {
@@ -123,7 +123,7 @@ fn f2_two_crashes_among_20_000_partly_flushed_writes_bring_back_nothing_stale() 
 }
 
 #[test]
-fn f2_the_scheduler_takes_no_more_steps_for_a_write_at_depth_20_000_than_at_200() {
+fn the_scheduler_takes_no_more_steps_for_a_write_at_depth_20_000_than_at_200() {
     let config = Config { batch_bytes: 0, window_bytes: u64::MAX, ..Config::default() };
     let steps_per_write = [200, 2_000, 20_000].map(|depth| {
         let mut run = Conformance::new(setup(0, 4 << 20, 3_000, 1_000, config.clone())).unwrap();

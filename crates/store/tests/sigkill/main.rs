@@ -1,9 +1,9 @@
-//! F1 and F2 with a real process, a real file and SIGKILL.
+//! Crashes in garbage collection and among unflushed writes, with a real file and SIGKILL.
 //!
 //! The simulator checks the same with far more crashes. What this adds is all that it replaces:
 //! threads, io_uring, the file system, and dying between any two instructions.
 //!
-//! `CAIRN_SIGKILL_SCALE=5` makes the runs five times as long, which is F1's ten turnovers.
+//! `CAIRN_SIGKILL_SCALE=5` makes the runs five times as long, which is ten turnovers of the disk.
 
 #![cfg(test)]
 
@@ -63,7 +63,7 @@ fn maybe_die_opening(judge: &mut Judge, orders: &Orders) -> Result<bool> {
 }
 
 #[test]
-fn f1_reclaiming_a_full_disk_under_load_never_leaves_a_pointer_into_a_reset_extent() -> Result<()> {
+fn reclaiming_a_full_disk_under_load_never_leaves_a_pointer_into_a_reset_extent() -> Result<()> {
     victim::serve_if_chosen();
     let geometry = Geometry { block_bytes: 4 * KIB, ..Geometry::new(256 << 20, Some(512 * KIB)) };
     let (_folder, mut orders) = new_disk(geometry)?;
@@ -149,8 +149,8 @@ impl Crowd {
 }
 
 #[test]
-fn f2_nothing_stale_or_torn_outlives_twenty_thousand_unflushed_writes_and_a_second_crash()
--> Result<()> {
+fn nothing_stale_or_torn_outlives_twenty_thousand_unflushed_writes_and_a_second_crash() -> Result<()>
+{
     victim::serve_if_chosen();
     crash_with_long_chains(3 * scale(), 20_000, None)
 }
