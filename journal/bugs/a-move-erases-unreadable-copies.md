@@ -1,6 +1,6 @@
 # A move erases every copy of an object that cannot be read just then
 
-Kind: lost data. Status: fixed, but for a wait. Found by: a tester of the operator's tools.
+Kind: lost data. Status: partly fixed. Found by: a tester of the operator's tools.
 
 **How it showed.** One bit of each copy of 60 objects read wrong for a while. Their holders were drained meanwhile. When the fault had passed, all 60 still gave
 errors, though their bytes lay intact in the old holders' files. Merely adding two nodes lost 8. With no move, none was lost. Commit c8219df does the same.
@@ -8,7 +8,7 @@ errors, though their bytes lay intact in the old holders' files. Merely adding t
 **Cause.** A newcomer that finds no good copy takes the record of a loss, so that the move can end. The disk that has left then counted a copy that it could not
 read as handed over, once the members had its intact blocks. The block that failed two reads was erased, on one disk after another.
 
-**Fix.** A disk that has left keeps an object or a part that it cannot read (`anti_entropy/unreadable.rs`). It lets go once two members have the value whole, or none lists it any more.
+**Fix.** A disk that has left keeps an object, a part or tags that it cannot read (`anti_entropy/unreadable.rs`). It lets go once two members have the value whole, or none lists it any more.
 The move itself ends as before, and the partition's other keys are forgotten. `status` names the disk, counts what it keeps, and gives one key and the ways to end the wait.
 
 **Tests.** `a_move_erases_no_copy_that_cannot_be_read_just_then`, `any_one_of_the_unreadable_copies_mends_the_members_after_a_move` and
@@ -25,6 +25,7 @@ Each has a test in `crates/sim/tests/cluster/unreadable_copies.rs`, which failed
 |---|---|---|
 | all three members had damaged copies of their own | Only whole copies count. | `an_unreadable_copy_is_kept_though_three_members_have_damaged_ones` |
 | the object had been given tags since | A later version with the same bytes counts as the same value. | `an_unreadable_copy_is_kept_though_its_object_has_been_given_tags_since` |
+| it held tags that commit 13e223f had kept apart from their object | They are kept too, and a drain waits for them, until they mend or their object is deleted or put again. | `a_move_erases_no_unreadable_tags_that_an_earlier_release_kept_apart` |
 | the disk was lost | It hands over the rest, and nothing waits for it. But it is not formatted, and goes on trying. | `a_lost_disk_is_not_formatted_while_it_has_an_unreadable_copy` |
 | the registry was rebuilt | Its node answers the roll call once the members have all that it can read. | `a_rebuild_of_the_registry_neither_erases_an_unreadable_copy_nor_waits_for_it` |
 | the partition was in doubt | The same for `accept-survivors`. The members are given a record of the loss, so that they list the object. | `a_doubt_neither_erases_an_unreadable_copy_nor_waits_for_it` |
@@ -34,10 +35,11 @@ Each has a test in `crates/sim/tests/cluster/unreadable_copies.rs`, which failed
 or a member has changed or restarted. A lost disk does not even go through its index until then (`a_disk_does_not_send_again_what_it_can_read_of_a_copy_that_it_keeps`).
 
 **Cost.** A drain now also waits for an object that has rotted for good at the same place on all four disks. `replace` is refused for a lost disk that keeps a copy, until the object is deleted or put again,
-or a blank drive is put in its place. A put that had failed before a doubt, and has rotted on a disk that has left, makes its key give errors until it is written again; the value before it is salvaged.
+or a blank drive is put in its place. `forget` is not refused, and warns against wiping a lost disk. A put that had failed before a doubt, and has rotted on a disk that has left, makes its key give errors until it is written again; the value before it is salvaged.
 
 `a_member_whose_fault_passes_is_mended_by_what_a_disk_has_left_with_it` demanded that such a disk forgets its copy. Now the disk is destroyed instead, so its scraps must still be enough.
-Two scenes with a lost absentee demanded it too, and now wait until the disk has left its scraps.
+Two scenes with a lost absentee demanded it too, and now wait until the disk has left its scraps. The one that goes on to mend the object destroys the disk first.
+The simulated operator ends such a wait only if an autopsy shows its cause, so a disk that keeps a copy wrongly still fails the run.
 
 ## What is left
 
@@ -45,4 +47,10 @@ Two scenes with a lost absentee demanded it too, and now wait until the disk has
 So does a roll call, if the rebuilt map does not know that the disk ever had the partition: it could be given a seat there while it has the old copy. That was read in the code, and not staged.
 `status` names the disk. To `declare-lost` it ends the wait, and erases no such copy. The test is `known_issue_members_without_a_quorum_wait_for_a_disk_that_keeps_an_unreadable_copy`.
 
-Only a value that some member lists is kept in this way. So an unreadable copy still goes if a later put has replaced it, though that may have rotted, or if an operator has accepted its loss while its disk was out of reach.
+**Only a value that some member lists is kept in this way.** So in two cases a copy is still erased if it cannot be read just then, where a readable one is kept for a read that takes "possibly stale".
+Both break the rule that nothing is erased which may be the last copy. No fix has been tried, for lack of time. The disk would have to keep the copy until the members have it as salvaged or disputed, and more drains would wait.
+
+| Case | What [is promised](../../docs/promises.md#where-data-that-exists-is-answered-with-an-error) | Test |
+|---|---|---|
+| A later put has replaced it, and has no good copy left | The value before such a put is kept. | `known_issue_an_unreadable_copy_is_erased_though_the_put_that_replaced_it_has_rotted` |
+| An operator accepted its loss while its disk was out of reach | The objects that only such a disk has are disputed. | `known_issue_an_unreadable_copy_is_erased_after_its_loss_was_accepted` |

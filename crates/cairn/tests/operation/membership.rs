@@ -80,7 +80,7 @@ fn a_dead_node_is_declared_lost_rebuilt_and_forgotten() {
     assert!(cluster.admin(&["declare-lost", "n4"]).unwrap_err().contains("Nothing was done"));
     cluster.admin(&["declare-lost", "n4", "--yes"]).unwrap();
     cluster.wait_until_whole();
-    cluster.admin(&["forget", "n4", "--yes"]).unwrap();
+    assert!(cluster.admin(&["forget", "n4", "--yes"]).unwrap().contains("the only copy"));
     cluster.wait_for_status("three nodes", |status| status.nodes.len() == 3);
     assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
 }

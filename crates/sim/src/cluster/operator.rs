@@ -3,12 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use cairn_cluster::{Operation, OperationError};
+use cairn_cluster::{DiskState, Operation, OperationError};
 use cairn_disk::Image;
 use cairn_map::{Disk, Loss, NodeId, Presence, VoterRole};
+use cairn_store::{Attributes, Stat};
 use futures::future::join_all;
 
-use super::machinery::{dice, executor, trace};
+use super::machinery::{Drive, dice, executor, trace};
 use super::{Crash, Machine, World, ms, oracle};
 
 /// How long after the faults a drive that does not open is given to recover.
@@ -124,11 +125,12 @@ async fn stop_waiting_for_unreadable_copies(world: &World) {
     }
     for machine in world.machines() {
         let states = machine.host().map(|host| host.disks()).unwrap_or_default();
-        if let Some((path, _)) = states.iter().find(|it| it.1.to_string().contains("a blank drive"))
-        {
+        let is_reported = |it: &&(_, DiskState)| it.1.to_string().contains("a blank drive");
+        let mut slots = states.iter().filter(is_reported).map(|it| Machine::slot(&it.0));
+        if let Some(slot) = slots.find(|&it| has_cause_to_wait(world, &machine.drives()[it])) {
             tracing::info!(path = "an operator had to give up an unreadable copy");
             world.wipes.borrow_mut().push((machine.id, executor::now()));
-            world.roll_back(machine.id, Machine::slot(path), Image::default());
+            world.roll_back(machine.id, slot, Image::default());
             return machine.start();
         }
     }
@@ -137,10 +139,26 @@ async fn stop_waiting_for_unreadable_copies(world: &World) {
     let is_named = |disk: &&Disk| {
         troubles.iter().any(|it| it.contains(&format!("{} cannot finish handing over", disk.id)))
     };
-    if let Some(disk) = map.disks().find(is_named) {
+    let mut named = map.disks().filter(is_named);
+    if let Some(disk) = named.find(|it| has_cause_to_wait(world, &world.drive(it))) {
         tracing::info!(path = "an operator had to stop waiting for an unreadable copy");
         world.operate(machine.id, Operation::DeclareLost(vec![disk.id])).await.ok();
     }
+}
+
+/// Whether `drive` really has a value that it cannot read, which another member lists and fewer than two
+/// can read. A disk that waits without such a cause has failed to heal, and no operator may hide that.
+fn has_cause_to_wait(world: &World, drive: &Drive) -> bool {
+    let (map, own) = (world.map(), drive.contents().in_use());
+    let disk = world.disk_in(&own);
+    let untagged = |it: &Stat| it.object.map(|it| Attributes { tags_id: None, ..it.attributes });
+    own.entries.iter().filter(|(key, it)| !own.holds(key, it.version)).any(|(key, ours)| {
+        let members = world.members_for(&map, key).into_iter();
+        let others = members.filter(|it| Some(it.id) != disk);
+        let mut listing = Vec::from_iter(others.map(|it| world.drive(it).contents().in_use()));
+        listing.retain(|it| it.stat(key).is_some_and(|it| untagged(&it) == untagged(ours)));
+        !listing.is_empty() && listing.iter().filter(|it| it.read(key).is_some()).count() < 2
+    })
 }
 
 /// A disk is not used for a partition again until it has handed over its keys, which may need

@@ -21,7 +21,7 @@ impl World {
     }
 
     /// The disk that a drive's label names.
-    pub(super) fn disk_in(&self, autopsy: &Autopsy) -> Option<DiskId> {
+    pub(in crate::cluster) fn disk_in(&self, autopsy: &Autopsy) -> Option<DiskId> {
         read_label(autopsy.opened.as_ref().ok()?.label, self.map().cluster())
     }
 
@@ -32,7 +32,7 @@ impl World {
     }
 
     /// Those in its seats that are not lost.
-    pub(super) fn members_for<'a>(&self, map: &'a Map, key: &Key) -> Vec<&'a Disk> {
+    pub(in crate::cluster) fn members_for<'a>(&self, map: &'a Map, key: &Key) -> Vec<&'a Disk> {
         self.disks_for(map, key).into_iter().take(REPLICAS).filter(|it| !it.is_lost()).collect()
     }
 

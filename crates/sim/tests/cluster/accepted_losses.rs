@@ -9,13 +9,13 @@ use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
 use cairn_sim::cluster::{Crash, Layout, Value, ms, until, until_nothing};
-use cairn_store::{Header, Version};
+use cairn_store::{Header, Key, Version};
 
 use crate::answered_writes::expect_for_good;
 use crate::old_copies::{delete_without_trace, plug_in};
 use crate::stage::*;
 
-async fn destroy_the_members(stage: &Stage) -> Played {
+pub async fn destroy_the_members(stage: &Stage) -> Played {
     let old = stage.holders(KEY);
     old.iter().for_each(|&it| stage.wipe(stage.map().seated(it).node));
     let is_new = |disk: &_| !old.contains(disk) && stage.map().seated(*disk).is_unmarked(PARTITION);
@@ -387,9 +387,9 @@ fn a_member_that_was_away_at_the_acceptance_and_then_moved_out_keeps_the_last_co
     }
 }
 
-/// As 13e223f kept them: under the object's key, its tags id and its version.
-async fn keep_tags_apart(stage: &Stage) {
-    let object = stage.store_key(KEY);
+/// As 13e223f kept them: under the object's key, its tags id and its version. Gives that key.
+pub async fn keep_tags_apart(stage: &Stage, tags: &'static str) -> Key {
+    let (object, mut written) = (stage.store_key(KEY), Key::new());
     for node in [A, B, C] {
         let (store, object) =
             (stage.machine(node).replicas().remove(0).store.clone(), object.clone());
@@ -402,11 +402,13 @@ async fn keep_tags_apart(stage: &Stage) {
             let version = [epoch, counter, writer, step].map(u64::to_be_bytes);
             let key = [&object[..], &[0], &id.to_be_bytes(), version.as_flattened()].concat();
             let (key, attributes) = (key::as_kind(&key, Kind::Tags), Default::default());
-            let header = Header { key, version: held.version, attributes, metadata: "tags".into() };
-            store.put(header, Vec::new()).await
+            let (version, metadata) = (held.version, tags.into());
+            let header = Header { key: key.clone(), version, attributes, metadata };
+            store.put(header, Vec::new()).await.map(|_| key)
         });
-        write.await.expect("it runs").expect("its disk is well");
+        written = write.await.expect("it runs").expect("its disk is well");
     }
+    written
 }
 
 #[test]
@@ -414,7 +416,7 @@ fn tags_that_an_earlier_release_kept_apart_come_back_with_their_object() {
     holds(async |stage| {
         stage.put().await?;
         stage.until_whole().await?;
-        keep_tags_apart(&stage).await;
+        keep_tags_apart(&stage, "tags").await;
         stage.let_reports_pass().await;
         let image = stage.snapshot(A);
         destroy_the_members(&stage).await?;

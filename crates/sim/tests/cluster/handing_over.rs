@@ -290,8 +290,7 @@ async fn rot_a_block_each(stage: &Stage, key: &Key) {
 }
 
 async fn until_a_has_done_what_it_can(stage: &Stage) -> Played {
-    let waits =
-        || trace::counted("block-awaits-absentee") + trace::counted("unreadable-copy-kept") > 0;
+    let waits = || trace::counted("block-awaits-absentee") > 0;
     until("A has tried", || waits() || stage.disk(A).leftover.is_empty()).await
 }
 
@@ -327,14 +326,15 @@ fn lost_disks_that_can_be_read_pool_their_blocks_too() {
     }
 }
 
-/// Each block is intact on some disk throughout, unless A erases its copy and leaves nothing.
+/// A is destroyed once it has handed over what it can, so its block is only in the scraps that it left.
 #[test]
 fn a_disk_loses_none_of_its_blocks_while_a_lost_disk_that_has_the_rest_is_away() {
     holds_uncached(async |stage| {
         let [a_is_away, b_is_away] = leave_with_a_block_each(&stage).await?;
         stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;
         drop(a_is_away);
-        until_a_has_done_what_it_can(&stage).await?;
+        until("A has left its scraps", || trace::counted("unreadable-copy-kept") > 0).await?;
+        stage.wipe(A);
         drop(b_is_away);
         until_it_is_mended(&stage).await
     });

@@ -4,15 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
-use cairn_cluster::{DiskState, Error, Operation};
+use cairn_cluster::{ByteRange, DiskState, Error, Operation};
 use cairn_disk::Image;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, Message, trace};
-use cairn_sim::cluster::{Crash, ms, until, until_nothing};
+use cairn_sim::cluster::{Crash, Cut, ms, until, until_nothing};
 
+use crate::accepted_losses::{destroy_the_members, keep_tags_apart};
 use crate::handing_over::*;
 use crate::remains::lose;
+use crate::returning_disks::rot_metadata_at;
 use crate::stage::*;
 
 /// A has left, and no copy can be read. Gives what ends the fault of A.
@@ -53,6 +55,63 @@ fn an_unreadable_copy_is_kept_though_its_object_has_been_given_tags_since() {
         until_it_is_mended(&stage).await?;
         until_a_has_forgotten(&stage).await
     });
+}
+
+#[test]
+fn a_move_erases_no_unreadable_tags_that_an_earlier_release_kept_apart() {
+    const TAGS: &str = "the tags that an earlier release has written";
+    for is_deleted in [false, true] {
+        holds_uncached(async move |stage| {
+            for _ in 0..3 {
+                stage.add_newcomer().await?;
+            }
+            stage.until_whole().await?;
+            let key = keep_tags_apart(&stage, TAGS).await;
+            sleep(ms(1500)).await;
+            let drives = [A, B, C].map(|node| stage.machine(node).drives().remove(0));
+            let places = drives.each_ref().map(|drive| {
+                let image = drive.disk().peek(0, stage.layout.geometry.disk_bytes as usize);
+                let hits = image.windows(TAGS.len()).zip(0..).filter(|it| it.0 == TAGS.as_bytes());
+                Vec::from_iter(hits.map(|it| it.1))
+            });
+            rot_metadata_at(&stage, &[A, B, C], &key);
+            let leavers = Vec::from([A, B, C].map(|node| stage.disk(node).id));
+            stage.order(Operation::Drain(leavers.clone())).await?;
+            let have_left = || stage.holders(KEY).iter().all(|it| !leavers.contains(it));
+            until("they have left", have_left).await?;
+            sleep(ms(10_000)).await;
+            if is_deleted {
+                stage.client(WRITER).delete(KEY).await.expect("all are there");
+            } else {
+                for (drive, places) in drives.iter().zip(places) {
+                    for place in places {
+                        while drive.disk().peek(place, 1)[0] != TAGS.as_bytes()[0] {
+                            drive.disk().flip_bit(place);
+                        }
+                    }
+                }
+                until_the_tags_are(&stage, TAGS).await?;
+            }
+            let are_done = || stage.map().disks().all(|it| it.leftover.is_empty());
+            until("all have handed over", are_done).await
+        });
+    }
+}
+
+async fn until_the_tags_are(stage: &Stage, expected: &str) -> Played {
+    until_nothing(async || {
+        let bucket = stage.map().buckets().next().cloned().expect("the stage has one");
+        let reader = stage.machine(READER);
+        let get = reader.perform(async move |host| {
+            let read = ByteRange::Nothing.into();
+            host.coordinator().get_with_tags(&bucket, KEY, read).await.map(|(_, tags)| tags)
+        });
+        match get.await.expect("it runs") {
+            Ok(Some(tags)) if tags == expected => None,
+            found => Some(format!("the tags are {found:?}")),
+        }
+    })
+    .await
 }
 
 /// A disk that was declared lost while it served is formatted only when asked, or after a restart.
@@ -250,4 +309,57 @@ fn the_advice_of_status_ends_the_wait_for_an_unreadable_copy() {
         stage.restart(A);
         Ok(())
     });
+}
+
+/// A returns with the only copy of a value, which it can read at once or only after a while.
+async fn expect_a_to_salvage(stage: &Stage, away: Cut, is_readable: bool) -> Played {
+    let mut pass = Some(rot_for_a_while(stage, A, 900, 900).await);
+    pass.take_if(|_| is_readable).into_iter().for_each(|pass| pass());
+    drop(away);
+    sleep(ms(10_000)).await;
+    pass.into_iter().for_each(|pass| pass());
+    until_nothing(async || {
+        let found = stage.client(READER).get_salvaged(KEY).await;
+        let is_kept = matches!(found, Ok(Some(it)) if it.size_bytes == 1000);
+        (!is_kept).then(|| format!("the value is not salvaged: {found:?}"))
+    })
+    .await
+}
+
+async fn return_after_a_later_put_has_rotted(stage: &Stage, is_readable: bool) -> Played {
+    let away = leave_with_a_put(stage, 1000).await?;
+    stage.client(WRITER).put(KEY, 500).await.expect("all are there");
+    rot_byte(stage, &[B, C, D], 100).await;
+    expect_a_to_salvage(stage, away, is_readable).await
+}
+
+async fn return_after_the_loss_was_accepted(stage: &Stage, is_readable: bool) -> Played {
+    let away = leave_with_a_put(stage, 1000).await?;
+    stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+    destroy_the_members(stage).await?;
+    stage.order(Operation::AcceptSurvivors).await?;
+    stage.raise_the_floor().await?;
+    expect_a_to_salvage(stage, away, is_readable).await
+}
+
+#[test]
+fn a_readable_copy_is_salvaged_after_a_later_put_has_rotted() {
+    holds_uncached(async |stage| return_after_a_later_put_has_rotted(&stage, true).await);
+}
+
+#[test]
+#[should_panic(expected = "all say: stuck since N.Ns: the value is not salvaged: Ok(None)")]
+fn known_issue_an_unreadable_copy_is_erased_though_the_put_that_replaced_it_has_rotted() {
+    holds_uncached(async |stage| return_after_a_later_put_has_rotted(&stage, false).await);
+}
+
+#[test]
+fn a_readable_copy_is_salvaged_after_its_loss_was_accepted() {
+    holds_uncached(async |stage| return_after_the_loss_was_accepted(&stage, true).await);
+}
+
+#[test]
+#[should_panic(expected = "all say: stuck since N.Ns: the value is not salvaged: Ok(None)")]
+fn known_issue_an_unreadable_copy_is_erased_after_its_loss_was_accepted() {
+    holds_uncached(async |stage| return_after_the_loss_was_accepted(&stage, false).await);
 }

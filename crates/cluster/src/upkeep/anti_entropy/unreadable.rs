@@ -103,8 +103,8 @@ impl HandOver<'_> {
         entry @ (key, stat): &Entry,
     ) -> Result<Option<KeptCopy>, Refusal> {
         let has_left = key::partition(self.map, key).is_some_and(|id| !self.is_in(id));
-        let is_data =
-            Parsed::of(key).is_some_and(|it| matches!(it.kind, Kind::Object | Kind::Part));
+        let is_data = Parsed::of(key)
+            .is_some_and(|it| matches!(it.kind, Kind::Object | Kind::Part | Kind::Tags));
         if !has_left || !is_data || stat.object.is_none() {
             return Ok(None);
         }
