@@ -39,13 +39,19 @@ impl Map {
     /// that it had of them. They may not while it has keys to hand over. Nor may they if it has fallen
     /// behind, as it does by being away at an acceptance, until they have all settled a floor.
     pub fn has_heard_since(&self, disk: &Disk, epoch: Epoch) -> bool {
-        let later = |id| Some((id, self.acceptances.last.get(&id).filter(|it| it.at > epoch)?));
-        let is_heard = |(id, it): (PartitionId, &Acceptance)| {
-            !disk.leftover.contains(id)
-                && (disk.fell_behind_at < it.at || it.births.end <= self.placed(id).floor)
-        };
-        let accepted = || disk.partitions.iter().chain(disk.leftover.iter()).filter_map(later);
+        let is_later = |id: &_| self.acceptances.last.get(id).is_some_and(|it| it.at > epoch);
+        let is_heard =
+            |id| !disk.leftover.contains(id) && !self.awaits_floor_to_be_heard(disk, id, epoch);
+        let accepted = || disk.partitions.iter().chain(disk.leftover.iter()).filter(is_later);
         !self.acceptances.last.is_empty() && accepted().next().is_some() && accepted().all(is_heard)
+    }
+
+    /// Whether `disk`, which was last `heard` in that epoch, is not heard again before the floor of
+    /// partition `id` has risen.
+    pub fn awaits_floor_to_be_heard(&self, disk: &Disk, id: PartitionId, heard: Epoch) -> bool {
+        self.acceptances.last.get(&id).is_some_and(|it| {
+            heard < it.at && it.at <= disk.fell_behind_at && self.placed(id).floor < it.births.end
+        })
     }
 
     /// Whether a write of partition `id` from that epoch is older than a doubt that has been accepted.

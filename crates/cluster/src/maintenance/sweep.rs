@@ -62,13 +62,10 @@ impl Maintenance {
             next = page.next;
             let map = self.node.map();
             let (mut removed, mut objects, mut claims) = (Vec::new(), Vec::new(), Vec::new());
-            let (mut last_upload, mut unconfirmed) = (None, BTreeSet::new());
+            let mut last_upload = None;
             for (key, stat) in page.entries {
                 let Some(parsed) = Parsed::of(&key) else { continue };
                 if map.removed_buckets().contains(&parsed.bucket) {
-                    if self.replica.catalog.is_unconfirmed(&map, &key, &stat) {
-                        unconfirmed.insert(parsed.bucket);
-                    }
                     if !self.may_be_wanted(&map, &key) && !spared.contains(&parsed.bucket) {
                         objects.extend(
                             key::may_revive_its_bucket(&map, &key, &stat).then(|| key.clone()),
@@ -102,7 +99,6 @@ impl Maintenance {
             }
             // A bucket's objects sort before their parts.
             spared.extend(self.buckets_to_spare(&map, objects).await?);
-            spared.extend(unconfirmed);
             removed.retain(|(key, _)| key::bucket_of(key).is_none_or(|it| !spared.contains(&it)));
             self.drop_removed(&map, removed).await?;
             self.settle_abandoned(claims).await?;

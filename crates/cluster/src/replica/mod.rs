@@ -27,7 +27,7 @@ use self::leases::Leases;
 pub(crate) use self::loss::{Unreadable, Voiding};
 use crate::counters::Event;
 use crate::entry::counts;
-use crate::message::{Content, Op, Refusal, Reply, Response, Target, length};
+use crate::message::{Op, Refusal, Reply, Response, Target, length};
 use crate::policy::{CopyThrottle, Direction, DiskQueue};
 use crate::restore::{Catalog, DiskVow, FloorNotes};
 use crate::route::Route;
@@ -188,9 +188,6 @@ impl Handler<'_> {
             && let Some(bucket) = key::bucket_of(key).filter(|&id| !replica.catalog.has(id))
         {
             Box::pin(replica.catalog.add(bucket)).await?;
-        }
-        if let Op::Commit { key, content: Content::Object { .. }, .. } = &op {
-            replica.catalog.note_put(key);
         }
         // Most requests are votes. The rest are boxed, so that a vote does not carry their state.
         let reply = match op {

@@ -14,22 +14,18 @@
 //! this disk's writes. Nothing tells those from writes whose deletes it missed, so they revive it too.
 //! That goes for every removal if the map is too far beyond the disk to check its history.
 //!
-//! A machine that is turned back with its memory may take a put into a bucket that has been removed
-//! since. So a put is *unconfirmed* until its node has checked with the registry, and revives its bucket
-//! if that shows the disk's opening to be over.
-//!
-//! All else is kept in tombstones, as those can be written to a full disk.
+//! All of this is kept in tombstones, as those can be written to a full disk.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cairn_map::{BucketId, CatalogEntry, Change, Epoch, Map, Rule};
 use cairn_store::{Error, Handle, Key, Stat, Version};
 use futures::future::try_join_all;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 
 use crate::message::Refusal;
-use crate::{Instant, Node, key};
+use crate::{Node, key};
 
 const PREFIX: &[u8] = b"catalog/";
 const FLOOR: &[u8] = b"floor";
@@ -45,14 +41,12 @@ pub(crate) struct Catalog {
     synced: tokio::sync::Mutex<Option<Epoch>>,
     /// The same, for those who must not wait for a later sync.
     level: RwLock<Option<Epoch>>,
-    /// The buckets with unconfirmed puts, and when the last one came.
-    unconfirmed: Mutex<BTreeMap<BucketId, Instant>>,
 }
 
 impl Catalog {
     pub fn new(node: Arc<Node>, store: Handle) -> Self {
-        let (flushed, synced, level, unconfirmed) = Default::default();
-        Self { node, store, flushed, synced, level, unconfirmed }
+        let (flushed, synced, level) = Default::default();
+        Self { node, store, flushed, synced, level }
     }
 
     pub fn has(&self, bucket: BucketId) -> bool {
@@ -188,49 +182,6 @@ impl Catalog {
             were_any = true;
             self.try_to_revive(map, revivals).await;
         }
-    }
-
-    /// Comes before a client's object is written.
-    pub fn note_put(&self, key: &[u8]) {
-        self.unconfirmed.lock().extend(key::bucket_of(key).map(|id| (id, self.node.now())));
-    }
-
-    /// The machine had not been turned back at that `time`.
-    pub fn confirm_puts_before(&self, time: Instant) {
-        self.unconfirmed.lock().retain(|_, at| *at >= time);
-    }
-
-    /// Whether this is an object of a removed bucket that has an unconfirmed put. It must stay for now.
-    pub fn is_unconfirmed(&self, map: &Map, key: &[u8], stat: &Stat) -> bool {
-        key::may_revive_its_bucket(map, key, stat)
-            && key::bucket_of(key).is_some_and(|id| self.unconfirmed.lock().contains_key(&id))
-    }
-
-    /// Brings back each removed bucket that has an unconfirmed put, and an object here.
-    pub async fn revive_unconfirmed(&self) -> Result<(), Error> {
-        let buckets = Vec::from_iter(self.unconfirmed.lock().keys().copied());
-        if buckets.is_empty() {
-            return Ok(());
-        }
-        let map = loop {
-            match self.node.follower.refresh().await {
-                Ok(map) => break map,
-                Err(_) => self.node.env.runtime.sleep(self.node.config.quorum_timeout / 2).await,
-            }
-        };
-        for bucket in buckets.into_iter().filter(|it| map.removed_buckets().contains(it)) {
-            let is_wanted = |key: &Key, stat: &Stat| key::may_revive_its_bucket(&map, key, stat);
-            let is_due = |now: Arc<Map>| {
-                now.removed_buckets().contains(&bucket)
-                    && now.later_removals(bucket) == map.later_removals(bucket)
-            };
-            while is_due(self.node.map())
-                && let Some(it) = self.revival_if(&self.read().await?, bucket, is_wanted).await?
-            {
-                self.try_to_revive(map.clone(), vec![it]).await;
-            }
-        }
-        Ok(())
     }
 
     /// Tries once to bring back `bucket`, which `map` has as removed, if the disk has a key of it.

@@ -11,7 +11,7 @@ use futures::future::{select, try_join_all};
 use super::Host;
 use crate::jobs::Blocker;
 use crate::message::{Answer, Question};
-use crate::{Archive, DiskReport, FlushCounts, Instant, NodeReport};
+use crate::{Archive, DiskReport, FlushCounts, NodeReport};
 
 const NODES_AT_ONCE: usize = 256;
 
@@ -248,31 +248,13 @@ impl Host {
         }
         let mut may_retry = true;
         loop {
-            let (began, last) = (self.node.now(), self.confirm_last_report().await);
+            let last = self.confirm_last_report().await;
             let (revision, last) = last.ok_or("the registry did not confirm the last report")?;
-            if let Some(last) = last {
-                self.watch_for_twin(&last).map_err(|why| why.to_string())?;
-                self.confirm_puts(began, &last).await;
-            }
+            last.map_or(Ok(()), |it| self.watch_for_twin(&it)).map_err(|why| why.to_string())?;
             match self.replace_report(revision).await {
                 // A twin that is always just ahead would otherwise never hear of this process.
                 Err(registry::Error::Conflict) if may_retry => may_retry = false,
                 sent => return sent.map_err(|error| error.to_string()),
-            }
-        }
-    }
-
-    /// For a node that has found its `last` report as it remembers it, in a check that `began` then.
-    /// That says nothing of a disk which has been lost since, as it is in no later report.
-    async fn confirm_puts(&self, began: Instant, last: &NodeReport) {
-        let was_cut_off = self.unreported.lock().is_some();
-        if was_cut_off && self.follower().refresh().await.is_err() {
-            return;
-        }
-        let map = self.node.map();
-        for disk in self.serving.lock().values() {
-            if last.disk(disk.id()).is_some() && disk.ending(&map).is_none() {
-                disk.replica.catalog.confirm_puts_before(began);
             }
         }
     }

@@ -387,6 +387,95 @@ fn a_member_that_was_away_at_the_acceptance_and_then_moved_out_keeps_the_last_co
     }
 }
 
+/// Every member goes back to a backup that has [`KEY`], which puts it in doubt. D has no seat.
+async fn doubt_a_kept_value(stage: &Stage) -> Played {
+    stage.add_newcomer().await?;
+    stage.put().await?;
+    stage.until_whole().await?;
+    stage.let_reports_pass().await;
+    let earlier = [A, B, C].map(|node| (node, stage.snapshot(node)));
+    stage.client(WRITER).put("later", 100).await.expect("all is well");
+    stage.until_whole().await?;
+    stage.let_reports_pass().await;
+    earlier.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+    until("all have had a round", || {
+        [A, B, C].iter().all(|&it| stage.disk(it).is_unmarked(PARTITION))
+            && stage.map().doubted().count() == 1
+    })
+    .await
+}
+
+/// A is down, and loses its seat. It returns when [`KEY`] has been deleted.
+async fn expect_a_delete_to_outlast_the_outage_of_a(stage: &Stage) -> Played {
+    let former = stage.disk(A).id;
+    stage.give_up(A).await?;
+    until("it has left", || !stage.holders(KEY).contains(&former)).await?;
+    delete_without_trace(stage).await?;
+    stage.machine(A).start();
+    until("it has handed over", || stage.disk(A).leftover.is_empty()).await?;
+    expect_for_good(stage, None).await
+}
+
+/// Nothing is deleted in between, so no tombstone calls for a seal.
+#[test]
+fn a_member_that_has_caught_up_after_an_acceptance_disputes_nothing_after_a_later_outage() {
+    holds(async |stage| {
+        doubt_a_kept_value(&stage).await?;
+        stage.machine(A).crash(Crash::Power);
+        until("it is silent", || stage.disk(A).presence != Presence::Up).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        stage.machine(A).start();
+        stage.until_whole().await?;
+        sleep(stage.layout.upkeep.seal_every * 8).await;
+        stage.machine(A).crash(Crash::Power);
+        expect_a_delete_to_outlast_the_outage_of_a(&stage).await
+    });
+}
+
+/// Leaves A's disk as a release that noted no acceptances would have, and stops A.
+async fn stop_a_under_an_earlier_release(stage: &Stage) {
+    let machine = stage.machine(A);
+    let erased = machine.perform(async |host| {
+        let store = &host.replicas()[0].store;
+        let (note, stamp) = (key::local(b"heard"), key::local(b"stamp"));
+        let version = async |key| store.stat(key).await.ok().flatten().expect("it has one").version;
+        let last = version(stamp.clone()).await;
+        store.delete(stamp, Version { counter: last.counter + 1, step: 0, ..last }).await?;
+        store.forget(note.clone(), version(note).await).await?;
+        store.flush().await
+    });
+    erased.await.expect("it runs").expect("its disk is well");
+    machine.crash(Crash::Power);
+}
+
+#[test]
+fn a_disk_that_took_part_in_an_acceptance_under_an_earlier_release_disputes_nothing() {
+    holds(async |stage| {
+        doubt_a_kept_value(&stage).await?;
+        accept(&stage).await?;
+        stage.let_reports_pass().await;
+        stop_a_under_an_earlier_release(&stage).await;
+        expect_a_delete_to_outlast_the_outage_of_a(&stage).await
+    });
+}
+
+#[test]
+fn nor_does_a_backup_that_such_a_release_made_after_the_acceptance() {
+    holds(async |stage| {
+        doubt_a_kept_value(&stage).await?;
+        accept(&stage).await?;
+        stage.raise_the_floor().await?;
+        stage.let_reports_pass().await;
+        stop_a_under_an_earlier_release(&stage).await;
+        let image = stage.snapshot(A);
+        stage.machine(A).start();
+        delete_without_trace(&stage).await?;
+        put_over(&stage, A, image).await?;
+        stage.until_whole().await?;
+        expect_for_good(&stage, None).await
+    });
+}
+
 /// As 13e223f kept them: under the object's key, its tags id and its version.
 async fn keep_tags_apart(stage: &Stage) {
     let object = stage.store_key(KEY);

@@ -837,40 +837,33 @@ fn a_value_whose_delete_was_missed_is_swept_without_waiting_for_a_member_that_ha
 }
 
 /// As in [`put_into_a_removed_bucket`], but they have been declared lost and replaced since.
-async fn put_to_lost_members(stage: Stage, lose_power: bool) -> Played {
-    let bucket = create(&stage).await;
-    let client = stage.client(READER).in_bucket(bucket.clone());
-    client.delete(KEY).await.expect("all is well");
-    let (apart, others, _) = replace_unaware_members(&stage).await?;
-    until_nothing(async || {
-        stage.operate(WRITER, Operation::AcceptSurvivors).await.ok();
-        let found = stage.client(WRITER).hanging_up_after(ms(500)).get("absent").await;
-        Some(found.err()?.to_string())
-    })
-    .await?;
-    let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
-    propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
-    let value = client.put(KEY, 100).await.expect("puts need no registry");
-    let unaware = stage.addresses().filter(|it| lose_power && !others.contains(it));
-    unaware.for_each(|node| stage.restart(node));
-    drop(apart);
-    expect_revival(&stage, bucket.id, value).await
-}
-
-#[test]
-fn former_members_that_are_turned_back_with_their_memory_revive_the_bucket_too() {
-    holds(async |stage| put_to_lost_members(stage, false).await);
-}
-
 #[test]
 #[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_former_members_that_restart_after_a_put_into_a_removed_bucket_lose_it() {
-    holds(async |stage| put_to_lost_members(stage, true).await);
+fn known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket()
+ {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        let client = stage.client(READER).in_bucket(bucket.clone());
+        client.delete(KEY).await.expect("all is well");
+        let (apart, ..) = replace_unaware_members(&stage).await?;
+        until_nothing(async || {
+            stage.operate(WRITER, Operation::AcceptSurvivors).await.ok();
+            let found = stage.client(WRITER).hanging_up_after(ms(500)).get("absent").await;
+            Some(found.err()?.to_string())
+        })
+        .await?;
+        let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
+        propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
+        let value = client.put(KEY, 100).await.expect("puts need no registry");
+        drop(apart);
+        expect_revival(&stage, bucket.id, value).await
+    });
 }
 
 /// The registry is told of the move that C would have seen, and given the reports that all would have sent.
 #[test]
-fn they_keep_that_put_if_one_of_them_had_moved_out() {
+#[should_panic(expected = "all say: the bucket is gone")]
+fn known_issue_they_lose_that_put_if_one_of_them_had_moved_out() {
     holds(async |stage| {
         stage.client(WRITER).delete(KEY).await.expect("all is well");
         stage.add_newcomer().await?;
@@ -892,18 +885,54 @@ fn they_keep_that_put_if_one_of_them_had_moved_out() {
         propose(&stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
         let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
         propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
-        for node in [A, B, C] {
-            let last = stage.registry.backup().reports(Some(node)).pop().expect("it has reported");
-            let mut report = NodeReport::decode(&last.body).expect("it is intact");
-            report.disks[0].flush_count += 1000;
-            let (replacing, body) = (Some(last.revision), Some(report.encode()));
-            stage.registry.execute(Call::Report { node, replacing, body }).expect("it is up");
-        }
-        client.put(KEY, 100).await.expect("puts need no registry");
+        [A, B, C].into_iter().for_each(|node| stage_a_later_report(&stage, node));
+        let value = client.put(KEY, 100).await.expect("puts need no registry");
         drop(apart);
-        sleep(stage.layout.config.sweep_every * 2).await;
-        stage.map().bucket(bucket.id).map(drop).ok_or(Violation("the bucket is gone".into()))
+        expect_revival(&stage, bucket.id, value).await
     });
+}
+
+/// As if `node` had gone on, and was then turned back to where it is.
+fn stage_a_later_report(stage: &Stage, node: NodeId) {
+    let last = stage.registry.backup().reports(Some(node)).pop().expect("it has reported");
+    let mut report = NodeReport::decode(&last.body).expect("it is intact");
+    report.disks[0].flush_count += 1000;
+    let (replacing, body) = (Some(last.revision), Some(report.encode()));
+    stage.registry.execute(Call::Report { node, replacing, body }).expect("it is up");
+}
+
+/// C is cut off just after a put, and misses its delete and the removal. It `is_lost`, or else turned back.
+async fn remove_after_a_put_to_c(stage: &Stage, is_lost: bool) -> Played {
+    stage.add_newcomer().await?;
+    stage.until_whole().await?;
+    let bucket = create(stage).await;
+    let unreported = stage.cut(C, [REGISTRY]);
+    put_into(stage, &bucket).await;
+    sleep(ms(100)).await;
+    let away = stage.isolate(C);
+    let client = stage.client(WRITER).in_bucket(bucket.clone());
+    client.delete(KEY).await.expect("two members are well");
+    client.remove_bucket().await.expect("it is empty");
+    match is_lost {
+        true => stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?,
+        false => stage_a_later_report(stage, C),
+    }
+    drop((unreported, away));
+    sleep(stage.layout.config.sweep_every * 2).await;
+    match stage.map().bucket(bucket.id) {
+        None => Ok(()),
+        Some(_) => Err(Violation("its removal was undone".into())),
+    }
+}
+
+#[test]
+fn a_member_that_was_cut_off_after_a_put_and_declared_lost_revives_no_bucket() {
+    holds(async |stage| remove_after_a_put_to_c(&stage, true).await);
+}
+
+#[test]
+fn one_member_that_is_turned_back_to_just_after_a_put_revives_no_bucket() {
+    holds(async |stage| remove_after_a_put_to_c(&stage, false).await);
 }
 
 /// Nothing is restored. C is cut off just after a put, and misses its delete and the removal.

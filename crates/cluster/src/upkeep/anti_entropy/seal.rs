@@ -18,6 +18,8 @@ impl Host {
     /// Seals each partition that has tombstones here, at the epoch that it had half a period ago.
     /// The other half is for the members to settle the seal before.
     /// Whichever member comes first goes on doing so, and the others see that and leave it.
+    ///
+    /// So it does where the disk needs a floor to count as [heard](Map::has_heard_since).
     pub(in crate::upkeep) async fn keep_sealing(&self, disk: &ServingDisk) {
         let job = self.node.disk_job("seal", disk.id(), "times");
         // Works out the digests before a round waits for them, and finds damage from earlier runs.
@@ -28,15 +30,25 @@ impl Host {
             let earlier = sightings(&self.node.map(), disk);
             self.sleep(self.upkeep.seal_every / 2).await;
             let Ok(table) = self.table(disk).await else { continue };
+            let heard = match self.node.map().has_had_doubts() {
+                true => disk.last_heard().await.ok(),
+                false => None,
+            };
             let map = self.node.map();
+            let awaits_floor = |id| {
+                let entry = map.disk(disk.id()).zip(heard);
+                entry.is_some_and(|(it, heard)| map.awaits_floor_to_be_heard(it, id, heard))
+            };
             let due = |(id, (epoch, seal)): (PartitionId, (Epoch, Epoch))| {
                 let partition = map.partition(id)?;
                 // A seal from before the floor's last rise would not move the horizon.
                 let idle = partition.seal == seal
                     && partition.floor == seal
                     && partition.floor_rose_at <= epoch;
-                (idle && partition.doubt.is_none() && table.has_tombstones(id))
-                    .then_some(Change::Seal { partition: id, seal: epoch })
+                (idle
+                    && partition.doubt.is_none()
+                    && (table.has_tombstones(id) || awaits_floor(id)))
+                .then_some(Change::Seal { partition: id, seal: epoch })
             };
             let seals = earlier.into_iter().filter_map(due).collect();
             job.attempt(Blocker::Registry, self.follower().propose_each(seals)).await.ok();

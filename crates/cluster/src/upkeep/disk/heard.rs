@@ -6,15 +6,35 @@
 //! It is the version of a tombstone, as those can be written to a full disk.
 
 use cairn_map::{Epoch, Map};
-use cairn_store::{Error, Key, Version};
+use cairn_store::{Error, Handle, Key, Version};
 
 use super::ServingDisk;
+use super::stamp::Stamp;
 use crate::upkeep::Host;
 
 impl ServingDisk {
     pub async fn last_heard(&self) -> Result<Epoch, Error> {
         Ok(Epoch(self.replica.store.stat(key()).await?.map_or(0, |it| it.version.epoch)))
     }
+}
+
+/// Gives a first note to a disk that is new, or was last run by a release that kept none. With no note it
+/// would count as away at every acceptance so far. It is taken to have been heard in those, unless it
+/// `is_old`, and then in those that it has seen.
+pub(super) async fn begin_noting(
+    store: &Handle,
+    stamp: &Stamp,
+    map: &Map,
+    is_old: bool,
+) -> Result<(), Error> {
+    if stamp.notes_acceptances || !map.has_had_doubts() || store.stat(key()).await?.is_some() {
+        return Ok(());
+    }
+    note(store, if is_old { stamp.seen.epoch } else { map.epoch() }).await
+}
+
+async fn note(store: &Handle, epoch: Epoch) -> Result<(), Error> {
+    store.delete_when_full(key(), Version { epoch: epoch.0, ..Version::default() }).await.map(drop)
 }
 
 impl Host {
@@ -27,11 +47,10 @@ impl Host {
                 let entry = map.disk(disk.id()).filter(|_| disk.ending(map).is_none());
                 entry.is_some_and(|it| map.has_heard_since(it, heard))
             };
-            let epoch = self.follower().until(is_heard).await.epoch().0;
+            let epoch = self.follower().until(is_heard).await.epoch();
             // A machine that has been turned back with its memory is not the one that took part.
             if self.confirm_last_report().await.is_some() {
-                let version = Version { epoch, ..Version::default() };
-                disk.replica.store.delete_when_full(key(), version).await?;
+                note(&disk.replica.store, epoch).await?;
             }
             self.sleep(self.upkeep.report_every).await;
         }

@@ -42,7 +42,7 @@ pub(in crate::upkeep) struct ServingDisk {
     stamp: Stamp,
 }
 
-pub(in crate::upkeep) enum Ending {
+pub(super) enum Ending {
     /// The node was told to stop.
     Stopped,
     /// The map has lost or forgotten the disk.
@@ -125,7 +125,7 @@ impl ServingDisk {
     }
 
     /// Why this opening is over, if `map` says that it is.
-    pub fn ending(&self, map: &Map) -> Option<Ending> {
+    pub(super) fn ending(&self, map: &Map) -> Option<Ending> {
         match map.disk(self.id()).filter(|disk| !disk.is_lost()) {
             None => Some(Ending::Dismissed),
             // An opening that has stopped is not this one, though a fork gave both the same epoch.
@@ -167,13 +167,8 @@ impl Host {
             Ending::TurnedBack => DiskReport { flush_count: u64::MAX, ..report },
             _ => DiskReport { failed: matches!(ending, Ending::Failed(_)), ..report },
         });
-        let (runtime, watchdog) = (&*self.node.env.runtime, &disk.watchdog);
-        // Each of these is what a machine may find that has been turned back with its memory.
-        if matches!(ending, Ending::TurnedBack | Ending::Superseded | Ending::Dismissed) {
-            let revival = disk.replica.catalog.revive_unconfirmed();
-            self.unless_stopping(watchdog.unless_hung(runtime, &self.upkeep, revival)).await;
-        }
-        let closed = watchdog.unless_hung(runtime, &self.upkeep, store.close());
+        let closed =
+            disk.watchdog.unless_hung(&*self.node.env.runtime, &self.upkeep, store.close());
         let closed = closed.await.unwrap_or(Err(Error::Closed));
         match (&ending, closed) {
             (Ending::Stopped, Ok(flush_count)) => {

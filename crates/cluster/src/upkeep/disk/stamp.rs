@@ -27,6 +27,8 @@ pub(in crate::upkeep) struct Stamp {
     pub seen: Landmark,
     /// Since when the disk has noted each partition that it leaves. An earlier release did not.
     notes_since: OnceLock<Epoch>,
+    /// Whether it was last raised, before this opening, by a release that notes [acceptances](super::heard).
+    pub notes_acceptances: bool,
 }
 
 impl Stamp {
@@ -39,7 +41,8 @@ impl Stamp {
             Version { born: 0, .. } => OnceLock::new(),
             Version { born, .. } => Epoch(born).into(),
         };
-        Ok(Self { count: Mutex::new(version.counter), seen, notes_since })
+        let notes_acceptances = version.step > 0;
+        Ok(Self { count: Mutex::new(version.counter), seen, notes_since, notes_acceptances })
     }
 
     /// Whether an earlier release may have run the disk after `epoch` began.
@@ -72,7 +75,7 @@ impl Stamp {
             *count = map.rebuilt_at().0.max(*count + 1);
             let writer = map.landmark(map.epoch()).digest_bits();
             let born = self.notes_since.get_or_init(|| map.epoch()).0;
-            Version { epoch: map.epoch().0, counter: *count, writer, step: 0, born }
+            Version { epoch: map.epoch().0, counter: *count, writer, step: 1, born }
         };
         store.delete_when_full(key(), version).await.map(|_| version.counter)
     }
