@@ -48,10 +48,21 @@ Tags that an earlier release kept apart now go with their object.
 `a_backup_that_is_put_over_a_member_undoes_no_conditional_put` and `a_member_that_goes_back_to_after_the_acceptance_disputes_nothing` guard it.
 
 **Cost.** One more local key, and one flush of each disk after an acceptance. An image from before an acceptance now brings deleted objects back as disputed over a member too.
-So may a disk that was away at an acceptance, when it later hands over, until a floor has risen in each such partition. A member with such an object waits for both others, if they vote.
+So may a disk that was away at an acceptance, if it hands over before it has caught up and a floor has risen in each such partition. A member with such an object waits for both others, if they vote.
+
+A tester broke that in two ways, on real nodes. In each, an ordinary outage long after an acceptance brought deleted objects back as disputed, and listings failed. Each test failed on 24 seeds of 24.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A disk of an earlier release has no note, and so counted as away at every acceptance | Its stamp shows that. It gets a note as it opens: the map's epoch, or if it has gone back, the last epoch that it has seen. So does a new disk | `a_disk_that_took_part_in_an_acceptance_under_an_earlier_release_disputes_nothing`, `nor_does_a_backup_that_such_a_release_made_after_the_acceptance` |
+| A disk that was away waited for a floor, and none rises in a partition with no tombstones | It seals the partitions that it waits for | `a_member_that_has_caught_up_after_an_acceptance_disputes_nothing_after_a_later_outage` |
+
+**Cost.** The wait still lasts about three periods of `seal_every`. After those seals, a late backup's objects are disputed in quiet partitions too.
 
 ## What is left
 
 - Unfinished uploads are not handed over: `known_issue_an_unfinished_upload_on_a_backup_that_comes_after_the_acceptance_is_dropped`. No fix can open them again. Compare a run in which the upload outlived the loss, was completed,
   and its object deleted, with the tombstones dropped. Members and backup hold the same bytes in both, and a second completion would bring a deleted object back. A disputed upload can only be aborted, so that would save nothing.
 - An acceptance that a release before format 9 made is not on record.
+- By reading: a member that was away at an acceptance, and has yet to open under a release that keeps the note, is taken to have been heard. An image that such an earlier release made after an acceptance
+  counts as from before it, if the disk had neither raised its stamp nor vowed since. Its deleted objects are then disputed.

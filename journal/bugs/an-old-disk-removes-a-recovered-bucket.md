@@ -95,26 +95,21 @@ The rest held: `they_keep_that_put_while_two_of_them_are_away` and
 
 Attacked again, by reading: the raising of the stamp held. It is the one that a round makes, it is tried until it succeeds, and a rebuild's leap of epochs does not set it off.
 
-## When other disks have taken their seats
-
-The put was still lost if one or more of those that are turned back had been replaced, as a successor is seen to lack it.
-
-Tried first, and undone: such a disk takes every removal for unsure. That takes back an acknowledged removal whenever a replaced disk returns, and `a_late_revival_does_not_undo_a_later_removal` fails with it on 24 seeds of 24.
-
-**Fix.** A disk remembers which buckets it has taken a put into since its node last found its own report in the registry. It erases no object of those. If it finds instead that it has been turned back, has opened again
-or is lost, it revives each that has been removed and has an object there, before it closes (`Catalog::revive_unconfirmed`).
-
-**Test.** `former_members_that_are_turned_back_with_their_memory_revive_the_bucket_too` and `they_keep_that_put_if_one_of_them_had_moved_out` fail without it. The second checks only that the bucket is back.
-`a_member_that_was_only_cut_off_after_a_put_revives_no_bucket` guards it.
-
-**Cost.** A lock for each put, and one more reading of the map after a report has failed. With no restore, a removed bucket comes back, private and in doubt, in one more way: a node loses the registry within a second of a put
-or before it, misses the delete and the removal, and runs on until its disk is declared lost.
-
 ## What is left
 
-The put is still lost if all three restart before they reach the registry: `known_issue_former_members_that_restart_after_a_put_into_a_removed_bucket_lose_it`.
+The put is still lost if one or more of those that are turned back had been replaced, as a successor is seen to lack it. The tests are
+`known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket` and `known_issue_they_lose_that_put_if_one_of_them_had_moved_out`.
 
-Compare a run in which the three take the put first, and then lose power and are replaced. Their successors delete the key and remove the bucket. The three return with the same bytes in both runs, and the successors have none.
-So a rule that keeps the put also takes back that removal, as the first attempt did.
+Two fixes were tried, and undone.
 
-By reading, a revival does not save a put that the successors' floor has passed. It is taken for deleted, in any bucket. Nor is a bucket revived by a node that made no report after its snapshot, which is [limit 3](../../docs/promises.md#limits).
+**Such a disk takes every removal for unsure.** That takes back an acknowledged removal whenever a replaced disk returns, and `a_late_revival_does_not_undo_a_later_removal` fails with it on 24 seeds of 24.
+
+**A disk revives a bucket that it has taken a put into since its node last checked with the registry**, if it then finds that it is lost or was turned back. That kept the put in both tests.
+But a busy node always has such puts. A tester cut one node off and declared it lost, and a bucket that was removed meanwhile came back with its deleted objects, on real nodes.
+It also came back when a single machine was turned back, so leaving out the lost disks is not enough. Both faults are far likelier than the bug.
+`a_member_that_was_cut_off_after_a_put_and_declared_lost_revives_no_bucket` and `one_member_that_is_turned_back_to_just_after_a_put_revives_no_bucket` fail with that rule.
+
+Not tried: reviving only when a second former holder confirms that it has the put and was turned back too. That needs a new exchange between disks that are closing.
+
+No rule helps if the three restart before they reach the registry. Compare a run in which they take the put first, and then lose power and are replaced. Their successors delete the key and remove the bucket.
+The three return with the same bytes in both runs, and the successors have none. So a rule that keeps the put also takes back that removal.
