@@ -35,7 +35,8 @@ async fn list_beside_a_stale_disk(
     }
     drop(missed);
     stage.restart(C);
-    until("C has begun to catch up", || stage.disk(C).behind.is_empty()).await?;
+    until("C serves again", || stage.replica(&stage.disk(C)).is_some()).await?;
+    sleep(ms(500)).await;
     let _watch = stage.network.hold(|it| {
         if it.from == READER && it.to == C && (it.text)().starts_with("Scan") {
             trace::count(SCANS);
