@@ -63,18 +63,17 @@ pub async fn execute(daemon: &Daemon, command: Command) -> Result<Done> {
             format!("Declared {target} lost.")
         }
         Command::Forget(Target { node: name, disk: None }) => {
-            let node = node(&map, name)?.id;
-            host.operate(Operation::ForgetNode(node)).await?;
+            host.operate(Operation::ForgetNode(node(&map, name)?.id)).await?;
+            // The map does not know what a lost disk keeps, and may no longer have that disk at all.
             format!(
-                "Forgot {name}. Stop it if it still runs; it joins anew if it is started again.{}",
-                warning_against_wiping(map.disks_of(node))
+                "Forgot {name}. Stop it if it still runs; it joins anew if it is started again. \
+                 If `status` said that one of its disks keeps objects that no disk can read, do not \
+                 wipe that disk: it may have the only copy."
             )
         }
         Command::Forget(target) => {
-            let ids = disks(&map, target, |_| true)?;
-            let warning = warning_against_wiping(ids.iter().filter_map(|&id| map.disk(id)));
-            host.operate(Operation::ForgetDisks(ids)).await?;
-            format!("Forgot {target}. Take it out of the node's configuration.{warning}")
+            host.operate(Operation::ForgetDisks(disks(&map, target, |_| true)?)).await?;
+            format!("Forgot {target}. Take it out of the node's configuration.")
         }
         Command::AcceptSurvivors { partition: None }
             if latest.as_ref().is_ok_and(|map| map.doubted().next().is_none()) =>
@@ -189,15 +188,4 @@ fn refuse_a_path_that_may_mislead(map: &Map, target: &Target) -> Result<()> {
         );
     }
     Ok(())
-}
-
-/// The map does not say what a lost disk keeps, and its node may be out of reach.
-fn warning_against_wiping<'a>(mut forgotten: impl Iterator<Item = &'a Disk>) -> &'static str {
-    match forgotten.any(Disk::is_lost) {
-        true => {
-            " A lost disk may keep the only copy of an object that could not be read. If `status` \
-             has said so, do not wipe it: its node mends the object once the fault has passed."
-        }
-        false => "",
-    }
 }
