@@ -41,6 +41,9 @@ or a blank drive is put in its place. `forget` is not refused, and warns against
 Two scenes with a lost absentee demanded it too, and now wait until the disk has left its scraps. The one that goes on to mend the object destroys the disk first.
 The simulated operator ends such a wait only if an autopsy shows its cause, so a disk that keeps a copy wrongly still fails the run.
 
+`cluster` seed 37044732050207 met that wait: such a disk came back under a successor that had not yet opened. The node named its need of a blank drive, but the simulated operator looked only while a partition had a trouble.
+It now looks while any disk does not serve (`a_successor_that_has_not_opened_waits_for_a_blank_drive_if_a_kept_copy_comes_back`).
+
 ## What is left
 
 **Members without a quorum may wait for such a disk**, and their partition gives errors meanwhile. They go by the map, which does not tell a disk that has handed over from one that has forgotten.

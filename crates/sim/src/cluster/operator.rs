@@ -120,7 +120,10 @@ fn replace_unreadable_drives(world: &World, machine: &Rc<Machine>) {
 
 /// A disk that keeps a copy which no disk can read may hold up a round, or the only place for a member.
 async fn stop_waiting_for_unreadable_copies(world: &World) {
-    if trace::counted("unreadable-copy-kept") == 0 || world.map().troubles().is_empty() {
+    let map = world.map();
+    let is_unserved = |disk: &Disk| !disk.is_lost() && world.replica(disk).is_none();
+    let is_amiss = !map.troubles().is_empty() || map.disks().any(is_unserved);
+    if trace::counted("unreadable-copy-kept") == 0 || !is_amiss {
         return;
     }
     for machine in world.machines() {
@@ -134,7 +137,7 @@ async fn stop_waiting_for_unreadable_copies(world: &World) {
             return machine.start();
         }
     }
-    let (map, machine) = (world.map(), world.machine(node_to_ask(world)));
+    let machine = world.machine(node_to_ask(world));
     let troubles = machine.perform(async |host| host.troubles().await).await.unwrap_or_default();
     let is_named = |disk: &&Disk| {
         troubles.iter().any(|it| it.contains(&format!("{} cannot finish handing over", disk.id)))
