@@ -349,42 +349,58 @@ fn a_member_that_goes_back_to_after_the_acceptance_disputes_nothing() {
 }
 
 /// The backup is put over A while the others are in doubt. A opens with it, and is cut off at once.
+async fn move_out_after_missing_the_acceptance(
+    stage: Stage,
+    meanwhile: impl AsyncFn(&Stage),
+) -> Played {
+    stage.add_newcomer().await?;
+    stage.until_whole().await?;
+    stage.let_reports_pass().await;
+    let earlier = [A, B, C].map(|node| (node, stage.snapshot(node)));
+    let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+    stage.until_whole().await?;
+    stage.let_reports_pass().await;
+    let (later, former) = (stage.snapshot(A), stage.disk(A).id);
+    earlier.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+    until("all have had a round", || {
+        [A, B, C].iter().all(|&it| stage.disk(it).is_unmarked(PARTITION))
+            && stage.map().doubted().count() == 1
+    })
+    .await?;
+    let apart = stage.cut(A, [B, C]);
+    put_over(&stage, A, later).await?;
+    until("it serves", || !stage.machine(A).replicas().is_empty()).await?;
+    let away = stage.isolate(A);
+    until("it is silent", || stage.disk(A).presence != Presence::Up).await?;
+    stage.order(Operation::AcceptSurvivors).await?;
+    stage.give_up(A).await?;
+    until("it has left", || !stage.holders(KEY).contains(&former)).await?;
+    stage.raise_the_floor().await?;
+
+    meanwhile(&stage).await;
+    drop((apart, away));
+    until("it has handed over", || stage.disk(A).leftover.is_empty()).await?;
+    expect_dispute(&stage, value).await
+}
+
 #[test]
 fn a_member_that_was_away_at_the_acceptance_and_then_moved_out_keeps_the_last_copy_as_disputed() {
-    for restarts in [true, false] {
-        holds(async move |stage| {
-            stage.add_newcomer().await?;
-            stage.until_whole().await?;
-            stage.let_reports_pass().await;
-            let earlier = [A, B, C].map(|node| (node, stage.snapshot(node)));
-            let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
-            stage.until_whole().await?;
-            stage.let_reports_pass().await;
-            let (later, former) = (stage.snapshot(A), stage.disk(A).id);
-            earlier.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
-            until("all have had a round", || {
-                [A, B, C].iter().all(|&it| stage.disk(it).is_unmarked(PARTITION))
-                    && stage.map().doubted().count() == 1
-            })
-            .await?;
-            let apart = stage.cut(A, [B, C]);
-            put_over(&stage, A, later).await?;
-            until("it serves", || !stage.machine(A).replicas().is_empty()).await?;
-            let away = stage.isolate(A);
-            until("it is silent", || stage.disk(A).presence != Presence::Up).await?;
-            stage.order(Operation::AcceptSurvivors).await?;
-            stage.give_up(A).await?;
-            until("it has left", || !stage.holders(KEY).contains(&former)).await?;
-            stage.raise_the_floor().await?;
+    holds(async |stage| move_out_after_missing_the_acceptance(stage, async |_| ()).await);
+    holds(async |stage| {
+        move_out_after_missing_the_acceptance(stage, async |it| it.restart(A)).await
+    });
+}
 
-            if restarts {
-                stage.restart(A);
-            }
-            drop((apart, away));
-            until("it has handed over", || stage.disk(A).leftover.is_empty()).await?;
-            expect_dispute(&stage, value).await
-        });
-    }
+#[test]
+#[should_panic(expected = "all say: it is not kept as disputed: (Ok(Some(")]
+fn known_issue_a_member_that_missed_an_acceptance_under_an_earlier_release_drops_the_last_copy() {
+    holds(async |stage| {
+        let upgrade = async |stage: &Stage| {
+            stop_a_under_an_earlier_release(stage).await;
+            stage.machine(A).start();
+        };
+        move_out_after_missing_the_acceptance(stage, upgrade).await
+    });
 }
 
 /// Every member goes back to a backup that has [`KEY`], which puts it in doubt. D has no seat.
@@ -438,10 +454,11 @@ async fn stop_a_under_an_earlier_release(stage: &Stage) {
     let erased = machine.perform(async |host| {
         let store = &host.replicas()[0].store;
         let (note, stamp) = (key::local(b"heard"), key::local(b"stamp"));
-        let version = async |key| store.stat(key).await.ok().flatten().expect("it has one").version;
-        let last = version(stamp.clone()).await;
+        let last = store.stat(stamp.clone()).await?.expect("it has one").version;
         store.delete(stamp, Version { counter: last.counter + 1, step: 0, ..last }).await?;
-        store.forget(note.clone(), version(note).await).await?;
+        if let Some(noted) = store.stat(note.clone()).await? {
+            store.forget(note, noted.version).await?;
+        }
         store.flush().await
     });
     erased.await.expect("it runs").expect("its disk is well");
