@@ -27,3 +27,15 @@ The same command, three runs each, taking turns with 13e223f. In operations a se
 | `archive` | 8,673 (7,708 to 8,716) | 9,252 (8,787 to 10,003) |
 
 The ranges are wide, but the new build was slower on `thumbnails` in every pair, by 2 to 7%. In two runs its slowest large put took 1.6 and 2.0 s, against 0.3 s; that was not looked into.
+
+## Again, at 3e41c3dc
+
+The same command, three runs each, taking turns with 13e223f. In operations a second:
+
+| | 13e223f | 3e41c3dc |
+|---|--:|--:|
+| `thumbnails` | 46,669 (45,496 to 50,276) | 44,133 (43,907 to 45,585) |
+| `archive` | 8,995 (8,706 to 14,048) | 9,103 (8,805 to 9,734) |
+
+No request failed, and no answer was wrong. The new build was slower on `thumbnails` in every pair, by 3 to 9%.
+On `archive` it was 1% faster in two pairs and 31% slower in the first, where 13e223f ran far above its other runs; that was not looked into. The slowest large puts were not recorded this time.
