@@ -14,6 +14,28 @@ use crate::message::{LeaseId, Op, Opener, Refusal, Reply, Request, Response};
 use crate::policy::Cost;
 use crate::route::{MAX_SEATS, Route, Seat};
 
+/// An open whose lease is released if it is dropped before its answer has been taken.
+struct Opening<'a> {
+    node: &'a Arc<Node>,
+    route: &'a Route,
+    seat: Seat,
+    answer: Option<BoxFuture<'static, Response>>,
+}
+
+impl Drop for Opening<'_> {
+    fn drop(&mut self) {
+        let Some(answer) = self.answer.take() else { return };
+        let (node, route, seat) = (self.node.clone(), self.route.clone(), self.seat);
+        self.node.spawn(async move {
+            if let Ok(Reply::Opened(_, Some(contents))) = answer.await
+                && let Some(lease) = contents.lease
+            {
+                node.release(&route, seat, lease);
+            }
+        });
+    }
+}
+
 impl Node {
     /// Calls one member, with no time limit.
     pub(crate) fn ask(
@@ -72,6 +94,22 @@ impl Node {
             Either::Left((Some(response), _)) => response,
             _ => Err(Refusal::Unreachable),
         }
+    }
+
+    /// [`ask_once`](Self::ask_once) for an `open` whose caller may be dropped meanwhile. Only the answer
+    /// names the lease, which would keep a replaced version on the member's disk for its whole term.
+    pub(crate) async fn open_or_release(
+        self: &Arc<Self>,
+        route: &Route,
+        seat: Seat,
+        open: Op,
+    ) -> Response {
+        let (node, owned_route) = (self.clone(), route.clone());
+        let answer = Box::pin(async move { node.ask_once(&owned_route, seat, open).await });
+        let mut opening = Opening { node: self, route, seat, answer: None };
+        let response = opening.answer.insert(answer).await;
+        opening.answer = None;
+        response
     }
 
     /// Done when the disk in `seat` falls silent, is given up, is lost or leaves the partition. A

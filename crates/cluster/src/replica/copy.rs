@@ -89,7 +89,12 @@ impl Replica {
             let handler = self.handler(&route)?;
             let range = if staged.is_some() { ByteRange::Nothing } else { ByteRange::ALL };
             let open = Op::Open { key: key.clone(), range, opener: priority.into() };
-            let (stat, contents) = match self.node.ask_once(&route, source, open).await {
+            let opened = match priority {
+                // A commit to its coordinator's own disk is dropped once two others have answered.
+                Priority::Foreground => self.node.open_or_release(&route, source, open).await,
+                _ => self.node.ask_once(&route, source, open).await,
+            };
+            let (stat, contents) = match opened {
                 Ok(Reply::Opened(Some(stat), contents)) => (stat, contents),
                 Ok(_) => return Ok(()),
                 Err(Refusal::Stale(epoch)) if self.node.catch_up(epoch).await => continue,

@@ -92,6 +92,29 @@ fn known_issue_an_object_counts_more_than_twice_if_its_tags_change_while_it_is_c
     counts_while_it_is_copied(2);
 }
 
+/// C's commits to its own disk are dropped once A and B have answered, some while they open a source.
+#[test]
+fn commits_that_are_dropped_leave_no_version_open_on_their_sources() {
+    holds(async |stage| {
+        stage.machine(C).stop().await;
+        put_long(&stage).await;
+        let _held = (stage.hold_rounds(C), stage.hold(C, [A, B], "Read"));
+        stage.machine(C).start();
+        until("it serves", || !stage.machine(C).replicas().is_empty()).await?;
+        sleep(ms(500)).await;
+        let mut changes = 0;
+        for _ in 0..20 {
+            let change = stage.client(C).hanging_up_after(ms(200)).set_tags(KEY).await;
+            changes += u32::from(change.is_ok());
+        }
+        sleep(ms(200)).await;
+        let times = used_bytes(&stage, A).max(used_bytes(&stage, B)) / LONG_BYTES;
+        assert!(times <= 2, "the object still counts {times} times");
+        assert!(changes >= 10, "only {changes} changes went through");
+        Ok(())
+    });
+}
+
 #[test]
 fn a_full_disk_catches_up_with_the_tags_of_a_long_object() {
     holds(async |stage| {
@@ -134,6 +157,46 @@ fn a_full_disk_copies_a_long_overwrite_before_new_keys_take_the_room_for_it() {
         stage.machine(C).start();
         stage.until_whole().await?;
         expect_for_good(&stage, Some(value)).await
+    });
+}
+
+/// C has the objects `before` and `spare_bytes` of room, and misses the puts `after`.
+async fn catch_up_in(
+    stage: &Stage,
+    spare_bytes: u64,
+    before: &[(&str, u64)],
+    after: &[(&str, u64)],
+) -> Played {
+    let put_all = async |objects: &[(&str, u64)]| {
+        for &(name, size_bytes) in objects {
+            stage.client(WRITER).put(name, size_bytes).await.expect("there is room");
+        }
+    };
+    put_all(before).await;
+    stage.until_whole().await?;
+    fill(stage, C, spare_bytes).await;
+    stage.machine(C).stop().await;
+    put_all(after).await;
+    stage.machine(C).start();
+    assert!(stage.until_whole().await.is_ok(), "a catch-up that fits does not end");
+    Ok(())
+}
+
+#[test]
+fn a_full_disk_copies_an_overwrite_that_shrinks_before_one_that_needs_its_room() {
+    holds_with(listing_as_in_production, async |stage| {
+        let before = [("same", 80_000), ("shrinks", 200_000)];
+        let after = [("shrinks", 10_000), ("same", 80_000), ("new", 180_000)];
+        catch_up_in(&stage, 40_000, &before, &after).await
+    });
+}
+
+#[test]
+fn a_full_disk_copies_the_longest_of_the_overwrites_that_grow_first() {
+    holds_with(listing_as_in_production, async |stage| {
+        let before = [("film", 120_000), ("clip", 4_000)];
+        let after = [("film", 180_000), ("clip", 54_000)];
+        catch_up_in(&stage, 215_000, &before, &after).await
     });
 }
 

@@ -75,6 +75,24 @@ pub(super) struct Pull<'a> {
 /// The partitions in which something could not be copied, and why.
 pub(super) type Shortfalls = BTreeMap<PartitionId, Refusal>;
 
+/// Sorts copies that replace an object so that they all fit one after another, if they do in any order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Replacement {
+    /// Each leaves at least the room that it found, so the one that needs least goes first.
+    NoLonger { new_bytes: u64 },
+    /// Each needs its old size beyond what it keeps, so the longest goes while there is most room.
+    Longer { old_bytes: Reverse<u64> },
+}
+
+impl Replacement {
+    fn of(old_bytes: u64, new_bytes: u64) -> Self {
+        match new_bytes <= old_bytes {
+            true => Self::NoLonger { new_bytes },
+            false => Self::Longer { old_bytes: Reverse(old_bytes) },
+        }
+    }
+}
+
 impl Pull<'_> {
     pub async fn lacks(&self, key: &Key, theirs: &Stat) -> Option<bool> {
         let horizon = self.map.partition(self.table.partition_of(key)?)?.horizon;
@@ -116,7 +134,7 @@ impl Pull<'_> {
         for (key, stat) in newer {
             let held_bytes = self.held(key).await.map_or(0, |it| it.size_bytes());
             if held_bytes > 0 && stat.size_bytes() > config.window_bytes {
-                replacing.push((stat.size_bytes().saturating_sub(held_bytes), key, stat));
+                replacing.push((Replacement::of(held_bytes, stat.size_bytes()), key, stat));
             } else if held_bytes > stat.size_bytes() {
                 freeing.push((key.clone(), *stat));
             }
@@ -125,7 +143,7 @@ impl Pull<'_> {
             return;
         }
         self.share(freeing, self.group.short_each, shortfalls).await;
-        replacing.sort_by_key(|&(growth_bytes, key, _)| (growth_bytes, key));
+        replacing.sort_by_key(|&(replacement, key, _)| (replacement, key));
         for (_, key, stat) in replacing {
             let _turn = self.group.turns.wait_for(key).await;
             self.bring(key, stat, shortfalls).await;
