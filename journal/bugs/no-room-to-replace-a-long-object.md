@@ -17,6 +17,7 @@ A copy is written beside what it replaces, so it needs room for both. A round re
 
 - A change of tags [links the disk's own bytes](tags-starve-a-copy.md), and needs no such room.
 - If what a round has listed does not all fit at once, it first copies what frees room, then the long objects that replace one, one at a time, and then the rest (`replace_first_if_tight`, in `upkeep/anti_entropy/pull.rs`).
+- Of those, the ones that do not grow go first, shortest first. The others follow, longest old copy first. The first fix sorted them by growth, and a tester found two catch-ups that fit but never ended in that order.
 - A repair that lacks room says so in `jobs`.
 
 ## What is left
@@ -34,6 +35,7 @@ What would do for a repair is to replace only the damaged chunks, which the stor
 ## Test
 
 In `crates/sim/tests/cluster/long_copies.rs`: `a_full_disk_catches_up_with_the_tags_of_a_long_object`, `a_full_disk_copies_a_long_overwrite_before_new_keys_take_the_room_for_it` and `a_repair_that_lacks_room_says_so_and_ends_once_there_is_some`.
+For the order, `a_full_disk_copies_an_overwrite_that_shrinks_before_one_that_needs_its_room` and `a_full_disk_copies_the_longest_of_the_overwrites_that_grow_first`.
 For what is left, `known_issue_a_full_disk_cannot_copy_a_long_overwrite_that_it_has_missed` and `known_issue_a_full_disk_cannot_repair_a_long_object`.
 
 ## Cost
