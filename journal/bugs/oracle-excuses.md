@@ -101,6 +101,12 @@ If a write has been on no two members at once, only requests that began before t
 
 It now looks back past states that the store's own writes left damaged, provided that the medium then opens as the disk that the fault brought, and that the store does not have the entry itself. A second reader showed that the last condition is needed. `a_medium_that_is_slipped_under_a_running_node_may_not_open_for_a_while` fails under the old rule.
 
+## A false report: a tombstone that was replaced within one flush
+
+`cluster` seed 173508208394060. A delete and a later put were flushed together, and a get that came between them rightly found nothing. All disks were then rolled back, and the loss accepted. No state of any drive had the tombstone, so the oracle held the cluster to that 404.
+
+Such a read may now also lapse with an acknowledged delete that began before it ended, is above every tombstone that was seen, and below what two drives had. `a_read_of_nothing_lapses_with_a_delete_that_a_put_replaced_within_one_flush` fails under the old rule.
+
 ## A false report: a wrecked drive that rotted again
 
 `cluster` seed 254397402932912. After a rebuild of the registry, disk 6 dropped its copy of an upload's record at 21.69 s, once both members, disks 1 and 4, had verified theirs.
