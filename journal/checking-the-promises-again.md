@@ -1,9 +1,9 @@
 # Checking the promises again
 
 At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), other such readers checked later builds against
-that list, and against seven promises that it lacked. **At commit b24b012, 55 of these 93 hold and 38 are broken. The history check found nothing there, but staged attacks [lost data](#changes-at-b24b012).** "Holds" means only that no breach was seen.
+that list. **At commit 3e41c3dc, 43 of the 86 hold and [43 are broken](#the-verdicts), each by a known issue. The history check found nothing there, but staged cases still lose data.** "Holds" means only that no breach was seen.
 
-## The runs
+## The earlier runs
 
 The *history check* starts clusters of real processes, breaks them under load, records every request and answer, and judges the record by twelve rules. It shares no code with Cairn or its audit.
 The *staged cases* each play one known bug or one promise on real processes. Neither is in this repository. The *hunt* is the history check with new kinds of fault and load. The machine had up to seven times as much work as processors.
@@ -25,7 +25,8 @@ The *staged cases* each play one known bug or one promise on real processes. Nei
 | b1e29d6 | History, seed 124480: 267 faults, 0.6 million requests; three cases on uploads | No finding, and the cases pass. The run was too short for some episodes. |
 | b24b012 | History, seed 961319: every episode, 1,096 faults, 1.8 million requests | No finding. The judge refused all 92 doctored copies. |
 | b24b012 | All 80 staged cases | 75 pass. The same three fail, and so does `overload`. `secrets` could not be staged. |
-| b24b012 | A third hunt: 15 clusters, 828 faults, 1.6 million requests | No wrong answer. [Deletes wedge full disks](#changes-at-b24b012), and `status` understates how full a disk is. |
+| b24b012 | A third hunt: 15 clusters, 828 faults, 1.6 million requests | No wrong answer. Deletes wedged full disks, and `status` understated how full a disk is. With other testers' attacks, some of which lost data, eight more promises were broken. Those cases have since been [fixed](bugs/README.md), wholly or in part. |
+| 64def3a | History, seed 826241: 892 faults, 2.6 million requests; all 80 staged cases | No finding, and only the same three fail. `secrets` and `crash-in-flight` ran in mended copies. |
 
 All builds from 2c44a31 to b1e29d6 had debug assertions. These were looked into, or checked by hand:
 
@@ -53,163 +54,166 @@ growth under load, and disks filled to the brim. Its new requests were copied pa
 **A clean run is weak evidence.** A seed fixes the faults but not their timing, and no check here reaches the other known issues. Two hunts found bugs in builds that had passed the history check,
 and the simulator found [lost history] and [erased record] in a build that passed it.
 
+## The last two checks
+
+The same cases and load ran on ecf22d9c, before the last fixes, and on 3e41c3dc. Both were release builds, on a machine with up to nine times as much work as processors.
+*Further cases* play known issues, and promises that the others do not reach. In a *hang-up*, a client closes its connection on a write, and the judge counts that as a failed write's answer.
+
+| Check | ecf22d9c | 3e41c3dc |
+|---|---|---|
+| History | Seed 740219: 817 faults, 1.3 million requests. No finding | Seed 121802: 837 faults, 1.3 million requests. No finding |
+| History, with ten more kinds of episode | Seed 740220: 214 faults, 458,317 requests. No finding | Seed 121802: 204 faults, 603,620 requests. No finding. The search for an order gave up on one busy key, and found one when given 100 times the budget |
+| History, with hang-ups | Seed 740221: **466 keys wrong** | Seed 121802: 6 faults, 61,033 requests. No finding |
+| Puts after a write that nginx gave up on | **15 of 15 lost** | None lost. If the connection is kept open instead, **15 of 15 are** |
+| The 80 staged cases | 77 pass. `survivor-behind`, `survivor-alone` and `registry-down` fail | The same, for the same known issues |
+| The 25 further cases | 19 show a breach | 11 show one, each a known issue |
+| An upgrade from 13e223f, after a stop and after a power cut | No difference in bytes, dates, tags or listing | The same |
+| The project's tests | 38 `known_issue` tests and some others were run | None was run |
+
+Three cases ran in mended copies, with the same limits: `secrets` turns the libraries' logs on, `rebuild-over-other-cluster` names its nodes, and `crash-in-flight` gathers its clients first. Nobody else has reviewed those changes.
+On 3e41c3dc `crash-in-flight` twice could not be staged, as it crashed the nodes before any write was acknowledged. It then did the same on ecf22d9c. Made to wait for one, it passed all four rounds.
+
+Seven further cases pass since their fixes. An eighth, `no-room-after-return`, passed too, but depends on timing, and [no room] is still open.
+Testers' scripts were run again as well. Those for [repair on a full disk][long object] and [slow reader] still fail, and are known issues. So do three for two bugs that were found just before this build:
+a dropped copy leaves its [lease], and overwrites are [copied in an order][long object] that does not fit. Both give only errors. Their fix, cf3e8a91, came later, and **was not checked here**.
+
 ## The verdicts
 
-### Changes at b24b012
+These are for 3e41c3dc. A known issue breaks its promise. A *rule* is one of the history check's, and a *case* ran on real processes. In the row of a broken promise, the first check named shows the breach.
+***Test* means that the verdict rests on the project's own tests and on reading the known issues, and so on CI.** That is so for 13 of the broken promises, and two that hold.
 
-One promise holds again: damage no longer passes for an older value, as [erased record] is fixed. Eight that held are broken. The first four were shown or repeated for this entry; the rest are other testers' reports, from real processes.
-
-| Promise | What breaks it |
-|---|---|
-| Full disks serve gets and deletes | Deletes of absent keys use up the room that catching up needs. After a power cut no disk regains its vote, and 38 of 40 gets and deletes still failed two minutes later. Another tester did the same with tags. |
-| `status` tells the truth | It leaves out the index. Disks of small objects refused puts while it showed them 73% full. |
-| Crashes and failing disks lose nothing | Tags are changed while a member is away, and the other two copies rot. The member returns, and its intact copy is recorded as lost: 20 of 20 keys. |
-| Conditional writes are in order | A failed put that cannot be read for a few seconds later undoes an acknowledged conditional put: 68 of 150 keys. |
-| A kill costs no right answer | Behind a proxy that speaks HTTP/1.0, a long copy whose node is killed looks acknowledged. A rename then deletes the only copy. |
-| Common clients work unchanged | Some take a long copy's late error for success, with the same result. |
-| A request is honoured in full or refused | Eight unusual requests are neither, such as a batch of deletes in Latin-1. |
-| Restored disks serve again | Not if survivors were accepted some time before, or the drives have been replaced since the backup. |
-
-Conditions on reads were broken already, and are in one more way: a download that is resumed with a date in `If-Range` can mix two objects that were put in one second.
-
-Each of these cases has since been [fixed](bugs/README.md), and played again on real processes. What remains of them is among the known issues. On 64def3a, a history check (seed 826241: 892 faults, 2.6 million requests) found nothing, and of the 80 cases only the three known issues failed; `secrets` and `crash-in-flight` could be staged only in mended copies, which pass. The verdicts have not been given anew.
-
-### At b1e29d6
-
-The tables below rest on the runs from 4c8f372 to b1e29d6, and on the known issues at c3de009, which has the code of b1e29d6. The linked entries say what has been fixed since. A *rule* is one of the history check's, and a *case* is a staged one. An *experiment* was run once on real processes, **on 70c47bb, and not repeated**. A *test* is the project's own. **Tests were not run for this entry, so those verdicts rest on CI.**
-Where a promise is broken, a test, a failing case or rule, or the linked entry shows it; the other checks in its row passed. The restores that give old values or lose a bucket would also mislead reads, listings, conditions and tags; not every row repeats them.
-
-Each cause of a broken promise is among the README's [known issues](../README.md#known-issues). [Power cut] is what a fix cost: the documents now promise less than the list does.
-*Old values* stands for five restores: [late node], [memory restored], [false trust], [unnamed node] and [erased record].
+At ecf22d9c, 44 held and 42 were broken. Two hold again: failed disks are rebuilt, and `status` tells the truth. Three more are counted as broken, for known issues that the earlier verdicts did not hold against them: listings, passing read errors, and needless 503 for conditional writes.
+Most of the fixes narrowed a breach, or ended one of several. The restores that give old values would also mislead conditions and tags, and an [abandoned write] can be a copy or a change of tags; those rows do not repeat them.
+*Old values* stands for four restores: [late node], [false trust], [unnamed node] and [memory restored]. The first three were shown by the cases `late-node`, `false-trust` and `unnamed-node`.
 
 ### The brief
 
 | Promise | Verdict | Check |
 |---|---|---|
-| A put is acknowledged only once two replicas have flushed it | holds | rule `quorum`; test `what_a_failed_flush_left_only_in_the_page_cache_is_not_acknowledged_later` |
-| It stays readable while one of those disks survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket], [lost history] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
-| Puts, gets and deletes of a key are linearizable | **broken**: *old values*, [lost history] | its known issue's test; rule `order` |
-| A get never mixes two values | holds | rule `bytes` |
-| An acknowledged delete stays | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
+| A put is acknowledged only once two replicas have flushed it | holds | rules `quorum`, `order` |
+| It stays readable while one of those disks survives | **broken**: [survivor behind], [survivor alone], [no registry], [lost history] | cases `survivor-behind`, `survivor-alone`, `registry-down`, `lost-history-rebuilt` |
+| Puts, gets and deletes of a key are linearizable | **broken**: *old values*, [lost history] | their cases. Rule `order` held |
+| A get never mixes two values | holds | rule `bytes`; case `one-put` |
+| An acknowledged delete stays | **broken**: [tombstones gone], [forgotten floor] | case `tombstones-gone` |
 | An unacknowledged put shows whole or not at all | holds | rules `bytes`, `order` |
-| Corrupt bytes are never returned | holds | rule `bytes` |
+| Corrupt bytes are never returned | holds | rule `bytes`; case `rotten-blocks` |
 | Too few replicas mean a refused write | holds | rule `quorum`; case `wrong-node` |
-| Crashes and failing disks lose and corrupt nothing | holds | rules `order`, `readable`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
-| Garbage collection at 85% full is safe in a crash | holds | rules `order`, `readable` |
+| Crashes and failing disks lose and corrupt nothing | **broken**: [unreadable copy] | *test*. Rules `order` and `readable` held |
+| Garbage collection at 85% full is safe in a crash | holds | rules `order`, `readable`, on full disks |
 | A crash with 20,000 writes in flight leaves nothing stale or torn | holds | case `crash-in-flight` |
-| A failed disk is rebuilt under load, never from a stale copy | **broken**: after a [lost history], an older version is copied over a newer one | its known issue's test; rules `order`, `heals`; cases `hung-disk`, `most-of-a-rack` |
-| A kill, pause, cut or restart costs no right answer | holds | rule `order`; case `failed-put-undoes-tags` |
-| An old or empty disk catches up before it answers | **broken**: *old values* | its known issue's test; rule `order` |
-| Confirmed data is never lost | **broken**: [late node], [recovered bucket], [lost history], [rotten claim] | its known issue's test; rules `order`, `upload`, `readable` |
-| The cluster works on when machines fail | **broken**: [no registry], [unratified move], [full disk], [no room] | its known issue's test; rule `service` |
-| Objects of 4 KB to 2 GB are served | holds | rule `bytes`; cases `large-put`, `large-multipart` |
-| The real store is tested against a plain map, under faults | holds | test `any_scenario_conforms` |
-| Crash safety comes from the order of writes to extents | holds | test `leaving_out_any_kind_of_edge_is_caught` |
-| One command starts real processes that a client can use | holds | every cluster here began with `cairn dev` |
+| A failed disk is rebuilt under load, never from a stale copy | **broken**: [lost history] | case `lost-history-rebuilt` |
+| A kill, pause, cut or restart costs no right answer | **broken**: [abandoned write] | a paused node, and a connection that is kept open |
+| An old or empty disk catches up before it answers | **broken**: *old values* | their cases |
+| Confirmed data is never lost | **broken**: [abandoned write], [lost history], [recovered bucket], [unreadable copy] | the open connection; case `lost-history-rebuilt` |
+| The cluster works on when machines fail | **broken**: [power cut], [no registry], [unratified move], [full disk], [no room] | cases `power-cut-with-etcd`, `registry-down`, `too-full-to-catch-up` |
+| Objects of 4 KB to 2 GB are served | holds | cases `large-put`, `large-multipart` |
+| The real store is tested against a plain map, under faults | holds | *test* `any_scenario_conforms` |
+| Crash safety comes from the order of writes to extents | holds | *test* `leaving_out_any_kind_of_edge_is_caught` |
+| One command starts real processes that a client can use | holds | the history check begins with `cairn dev` |
 
 ### Answers
 
 | Promise | Verdict | Check |
 |---|---|---|
-| Two flushes before the answer, and readable while one survives | **broken**: [survivor behind], [survivor alone], [no registry], [recovered bucket], [lost history] | cases `survivor-behind`, `survivor-alone`, `registry-down` |
-| Heads too are linearizable, through any node | **broken**: *old values* | its known issue's test; rules `order`, `bytes` |
-| Deletes stay, and failed puts are all or nothing | **broken**: [tombstones gone], [forgotten floor] | its known issue's test; rule `order` |
-| A refused write has done nothing | holds since [too large] was fixed | rules `order`, `upload` |
-| A failed write never undoes a later, acknowledged one | **broken**: [lost history] | its known issue's test; rules `order`, `upload`; cases `failed-put-returns`, `failed-untagging-returns` |
-| Damage never passes for absence or an older value | **broken**: [erased record] | its known issue's test; rules `bytes`, `order` |
-| With one disk in reach, no read or write succeeds | holds | rule `quorum`; case `wrong-node` |
-| A node that returns, even with an old disk, gives no wrong answer | **broken**: *old values* | its known issue's test; rule `order` |
-| A write is not denied while a disk has it, but for three limits | **broken**: *old values*, [recovered bucket], [lost history] | its known issue's test; rule `order`; case `restored-registry` |
-| A listing shows all acknowledged writes and deletes, or fails | holds | rules `order`, `bytes` |
-| Only an empty bucket is removed | **broken**: [recovered bucket] | its known issue's test; case `bucket-removal` |
-| No answer depends on a clock | **broken**: [earlier date] | its known issue's test; rule `date`; case `wrong-clock` |
+| Two flushes before the answer, and readable while one survives | **broken**: [survivor behind], [survivor alone], [no registry], [lost history] | their cases |
+| Heads too are linearizable, through any node | **broken**: *old values*, [lost history] | their cases |
+| Deletes stay, and failed puts are all or nothing | **broken**: [tombstones gone], [forgotten floor] | case `tombstones-gone` |
+| A refused write has done nothing | holds | rules `order`, `upload`; case `digests` |
+| A failed write never undoes a later, acknowledged one | **broken**: [abandoned write], after a proxy's 504 | the open connection. For Cairn's own errors, rule `order` held |
+| Damage never passes for absence or an older value | holds | rules `bytes`, `order`; case `last-commit-rots` |
+| With one disk in reach, no read or write succeeds | holds | rule `quorum`; case `three-seconds` |
+| A node that returns, even with an old disk, gives no wrong answer | **broken**: *old values*, [abandoned write] | their cases |
+| A write is not denied while a disk has it, but for three limits | **broken**: *old values*, [lost history] | their cases |
+| A listing shows all acknowledged writes and deletes, or fails | **broken**: [tombstones gone] | case `tombstones-gone`: all 48 deleted keys were listed |
+| Only an empty bucket is removed | **broken**: [recovered bucket] | *test*. Case `bucket-removal` passes |
+| No answer depends on a clock | **broken**: [earlier date] | case `crowded-dates` |
 | A restored registry alone undoes no write | holds | rule `order`; case `restored-registry` |
-| A possible last copy is never erased | **broken**: [recovered bucket], [lost history]; by reading, [rotten blocks] | its known issue's test; rule `readable` |
-| Tombstones go soon, and no value returns when they do | **broken**: [forgotten floor]. How soon: not checked | its known issue's test; rule `order` |
-| An object gives errors only in the listed cases | **broken**: the list has grown, by [power cut], [rebuild after an upgrade] and [members that left] among others | their tests; rules `error`, `readable`; case `failed-put-rots` |
+| A possible last copy is never erased | **broken**: [unreadable copy], [late backup], [lost history] | case `lost-history-rebuilt` |
+| Tombstones go soon, and no value returns when they do | **broken**: [forgotten floor] | *test*. They went in time in case `room-comes-back` |
+| An object gives errors only in the listed cases | **broken**: [power cut], [long object], [rebuild after an upgrade] and [members that left], among others | case `power-cut-with-etcd`; testers' scripts |
 
 ### Service and healing
 
 | Promise | Verdict | Check |
 |---|---|---|
-| Service goes on with one node away | **broken**: [unratified move], [full disk] | its known issue's test; rule `service` |
+| Service goes on with one node away | **broken**: [full disk], [long object], [lease], [unratified move] | case `too-full-to-catch-up`; testers' scripts |
 | Service goes on with the registry down | holds | rule `service` |
-| After a power cut, one node may stay away | **broken** if the registry went down too: [power cut] | test `nodes_that_lose_power_with_etcd_wait_for_the_last_one_or_for_an_operator`; case `one-never-returns` |
-| Full disks serve gets and deletes, and reuse freed room | holds | case `complete-wedges`; test `a_full_disk_refuses_puts_serves_gets_and_takes_puts_again_after_deletes` |
-| The cluster heals in minutes with no operator | **broken**: [power cut], [survivor alone] | rule `heals`; case `survivor-alone` |
-| Failed and silent disks are given up and rebuilt | holds since [stalled rebuild] was fixed | rule `heals`; cases `hung-disk`, `etcd-quota`, `no-majority` |
-| A current last disk restores everything; one that is behind gives errors | holds if the other two are known to be lost; otherwise see [survivor alone] | rule `readable`; case `last-commit-rots`; the experiment on doubt, below |
-| Nothing hangs, and background work ends under load | holds since [stalled rebuild], [endless hand-over] and [hidden tombstone] were fixed | rules `hang`, `heals`; case `memory` |
-| A request with no quorum ends; none is silent for a minute | holds. The 5 s for a step: not checked | rule `hang`; case `late-part` |
-| A long get outlives an overwrite | holds | case `slow-get` |
-| Weekly scrubs and gets repair damage | holds since [no scrub] was fixed | case `rotten-blocks`; test `a_full_disk_of_16_tb_is_scrubbed_within_a_week_and_not_much_faster` |
-| Rot in a commit, the index or the superblocks costs at most that commit | holds | cases `last-commit-rots`, `check-disk-sectors`; test `a_device_that_has_grown_survives_a_torn_first_superblock_area` |
-| A failed flush acknowledges nothing; passing read errors destroy nothing | holds | rule `quorum`; test `a_spell_of_failing_reads_under_a_sparse_file_destroys_nothing` |
+| After a power cut, one node may stay away | **broken** if the registry went down too: [power cut] | case `power-cut-with-etcd` |
+| Full disks serve gets and deletes, and reuse freed room | **broken**: [deletes that free nothing] | *test*. Case `complete-wedges` passes |
+| The cluster heals in minutes with no operator | **broken**: [power cut], [survivor alone], [long object], [unreadable copy] | cases `power-cut-with-etcd`, `survivor-alone`. Rule `heals` held |
+| Failed and silent disks are given up and rebuilt | holds | rule `heals`; cases `hung-disk`, `etcd-quota`, `two-files-deleted` |
+| A current last disk restores everything; one that is behind gives errors | **broken** until the other two are declared lost: [survivor alone] | case `survivor-alone` |
+| Nothing hangs, and background work ends under load | **broken**: a catch-up waits for room without end ([long object]) | testers' scripts. Rule `hang` held |
+| A request with no quorum ends; none is silent for a minute | **broken**: [slow listing] | *test*. A listing over 250,000 missed deletes took 42 s; more were not tried |
+| A long get stays readable | **broken**: [slow reader] | a tester's script: 4 of 8 were cut off. Case `slow-get` passes |
+| Weekly scrubs and gets repair damage | **broken** on a full disk: [long object] | a tester's script. Case `rotten-blocks` passes |
+| Rot in a commit, the index or the superblocks costs at most that commit | holds | cases `last-commit-rots`, `check-disk-sectors` |
+| A failed flush acknowledges nothing; passing read errors destroy nothing | **broken** in a move: [unreadable copy] | *test*. Rules `quorum` and `readable` held, with failing disks |
 | Bad bytes and bad disks end no node | holds | rule `died`; case `first-disk-added` |
-| Memory is bounded | **broken**: [removed buckets] | its known issue's test; rule `memory`; cases `memory`, `list-memory`, `large-put` |
-| An overloaded node says `SlowDown` and keeps serving | **broken** on very slow disks: [shedding lapses]; and on a small share of a processor: [puts starve] | its known issue's test; case `overload` |
-| Copies lie on three nodes and zones, and leave a lost zone | holds | case `most-of-a-rack` |
+| Memory is bounded | **broken**: [removed buckets] | case `removed-buckets`. Rule `memory` held |
+| An overloaded node says `SlowDown` and keeps serving | **broken**: [shedding lapses], [puts starve] | *test*. Case `overload` passes |
+| Copies lie on three nodes and zones, and leave a lost zone | holds | cases `most-of-a-rack`, `drain-keeps-three` |
 
 ### S3
 
 | Promise | Verdict | Check |
 |---|---|---|
-| A request is honoured in full or refused | holds | case `passed-over` |
+| A request is honoured in full or refused | **broken** after an upgrade: [false repeat] | *test*. Cases `passed-over` and `misread-headers` pass |
 | Conditional writes are in order with all other requests | holds | rule `order` |
-| One of several racing conditions wins, with no needless 503 | holds | rules `order`, `error`; test `conditional_writes_of_two_keys_do_not_make_each_other_fail` |
-| A copy onto itself undoes nothing | holds | rule `order`; test `a_copy_onto_itself_is_not_given_the_tags_of_an_earlier_object` |
-| Tags belong to one object and undo nothing | holds | rule `order`; cases `failed-put-undoes-tags`, `failed-put-returns-over-tags` |
-| An upload is completed or aborted, once | **broken**: after a [rotten claim] it may never complete | its known issue's test; rule `upload`; case `lost-upload` |
-| A failed condition leaves the upload open; parts stay until it ends | holds since [listed part] was fixed | rule `upload`; case `failed-completion-undoes-part` |
+| One of several racing conditions wins, with no needless 503 | **broken**: [shed puts], [deletes that free nothing] | *test*. Rules `order` and `error` held |
+| A copy onto itself undoes nothing | holds | rule `order` |
+| Tags belong to one object and undo nothing | holds | rule `order`; cases `failed-put-undoes-tags`, `failed-untagging-returns` |
+| An upload is completed or aborted, once | **broken**: after a [rotten claim] it cannot be completed | *test*. Rule `upload` held |
+| A failed condition leaves the upload open; parts stay until it ends | holds | rule `upload`; case `failed-completion-undoes-part` |
 | Bytes, ranges, parts and metadata are of one put | holds | rule `bytes`; case `one-put` |
-| Conditions on reads are honoured | **broken**: [earlier date] | its known issue's test; rule `date`; case `wrong-clock` |
+| Conditions on reads are honoured | **broken**: [earlier date] | *test*. Rule `date` held, and case `clocks-reach-date` passes |
 | Digests are verified, and a cut body stores nothing | holds | case `digests` |
 | A copy has its source's bytes of one moment | holds | rule `bytes`; case `copies` |
-| Abandoned uploads go, and never early | holds | case `upload-lifetime`; the hunt, in which 12 KB at most stayed on each disk once all objects were deleted |
-| Common clients work unchanged | holds | tests `boto3_can_use_buckets_objects_and_listings`, `the_aws_cli_works`, `the_javascript_sdk_works`, `rclone_and_restic_work`, `s3cmd_works`, `delta_lake_takes_appends_from_concurrent_writers` |
+| Abandoned uploads go, and never early | holds | cases `upload-lifetime`, `room-comes-back` |
+| Common clients work unchanged | holds | case `clients-as-they-come`, and boto3 in testers' scripts. The JavaScript SDK and deltalake were not run |
 
 ### Operation
 
 | Promise | Verdict | Check |
 |---|---|---|
 | A clean stop lets requests end, and keeps all data | holds | cases `clean-stop`, `ctrl-c-grace` |
-| `status` and the health checks tell the truth | holds since [wrong advice] and [other advice] were fixed | cases `etcd-quota-unseen`, `hung-disk` |
-| A drain keeps three copies; commands touch only the disks named | holds. The copies during a drain were not counted | rule `heals`; cases `shared-path`, `severed-node` |
-| Disks that are restored from a backup serve again | holds since [slow backup] was fixed | cases `restore-after-blank`, `restore-after-format`, `removed-bucket-restored` |
-| A lost or restored registry is noticed, and can be rebuilt | **broken**: *old values*, [recovered bucket], [lost history], [rebuild after an upgrade] | its known issue's test; rule `heals`; cases `all-folders-lost`, `rebuild-over-other-cluster` |
+| `status` and the health checks tell the truth | holds | case `etcd-quota-unseen`; testers' scripts |
+| A drain keeps three copies; commands touch only the disks named | holds | cases `drain-keeps-three`, `shared-path`, `severed-node` |
+| Disks that are restored from a backup serve again | **broken** for unfinished uploads: [late backup] | *test*. Cases `later-backup` and `restore-after-blank` pass |
+| A lost or restored registry is noticed, and can be rebuilt | **broken**: *old values*, [lost history], [rebuild after an upgrade] | their cases |
 | `accept-survivors` gives up only what is out of reach | holds | case `original-beside-its-backup` |
-| A node can move, has no double, and formats only blank disks | **broken** if a copy starts while the node is down, or before any peer has called it: [twin] | its known issue's test; cases `node-identity`, `same-advertised-address`, `restore-at-new-addresses` |
+| A node can move, has no double, and formats only blank disks | **broken**: [twin] | case `blank-clone` |
 | Neither etcd's size of requests nor one lost member stops the map | holds | rule `service`; cases `etcd-starved`, `etcd-full` |
-| The embedded registry keeps what it has answered | holds | case `registry-disk-full`; test `a_file_cut_anywhere_keeps_every_whole_flush` |
-| `verify` and `check-disk` report all that they meet | holds | cases `verify-reports`, `verify-overlooks`, `check-disk-reports`, `check-disk-overlooks`, `export-beyond-lost-leaf` |
+| The embedded registry keeps what it has answered | holds | kills in the history check; case `registry-disk-full`. No real power cut |
+| `verify` and `check-disk` report all that they meet | holds | cases `verify-reports`, `verify-overlooks`, `check-disk-reports`, `check-disk-overlooks` |
 | A bad setting stops the start | holds | case `bad-settings` |
-| The oracles excuse only the three limits | **broken**: [excuses] | its known issue's test |
+| The oracles excuse only the three limits | **broken**: [excuses] | *test* |
 
 ### Security
 
 | Promise | Verdict | Check |
 |---|---|---|
 | A key reaches only its buckets, and a stranger none that is private | holds | cases `rights`, `host-spelling`, `bucket-made-again` |
-| A signed link or form does only what was signed | **broken**: [Version 2 links] | its known issue's test; cases `presigned`, `forms`, `presign-overrides` |
-| Grants hold at once, and revocations for ever | holds since [withdrawn right] was fixed | test `a_withdrawn_right_does_not_return_with_a_restored_registry`; cases `revocation`, `etcd-full` |
+| A signed link or form does only what was signed | **broken**: [Version 2 links] | case `version-2-link` |
+| Grants hold at once, and revocations for ever | holds | cases `revocation`, `etcd-full` |
 | The admin port needs its token, and the console runs no object's script | holds | cases `admin-port`, `console-script`, `console-link-outlives-bucket` |
-| Nodes talk in secret, and no secret is logged or left readable | holds | case `wrong-node`; `secrets`, staged as above |
-| No input ends a node, or costs it far more than the sender | **broken**: [removed buckets] make the map grow, by up to 2 MiB for each key | its known issue's test; cases `list-memory`, `delete-echo`, `hash-flood` |
+| Nodes talk in secret, and no secret is logged or left readable | holds | cases `wrong-node`, `secrets` |
+| No input ends a node, or costs it far more than the sender | **broken**: [removed buckets] | case `removed-buckets` |
 | Clients that hang shut nobody out | holds | cases `declared-space`, `declared-space-gone` |
 | No stranger can fill the log | holds | case `log-flood` |
 
-### Added to the list since
+Seven promises that the list lacks held when they were tried on 70c47bb, and have no verdict here. They are about TLS, `possibly-stale` reads, the reach of doubt, `memory_snapshots = false`, a node's start, recovered buckets and restarts of `cairn dev`.
 
-| Promise | Verdict | Check |
-|---|---|---|
-| Every port can speak TLS | holds | experiment: with `--tls`, none of ten listening ports answered in the clear; test `both_clients_and_our_own_commands_work_over_tls` |
-| A `possibly-stale` read gives what is left | holds | experiment: a get, a head and a listing failed without the header and worked with it; test `the_value_before_a_lost_one_can_be_had_as_possibly_stale_until_the_key_is_written` |
-| Doubt stays in its partition | holds | experiment: after one missed write and two lost disks, only that key's partition of 104 gave errors; test `a_missed_write_puts_only_its_own_partition_in_doubt_and_each_is_accepted_by_itself` |
-| With `memory_snapshots = false`, two members serve reads with no registry | holds for versions that the node has seen; for others see [no registry] | experiment: 48 of 48 gets were right, and none was served with the default |
-| A node that has started accepts no key and finds no bucket until most nodes confirm the catalog | holds | experiment: alone it gave 503, and with a peer it served; test `a_restored_registry_does_not_bring_a_revoked_key_back_while_the_disks_are_closed` |
-| A recovered bucket is private | holds | experiment: a public bucket was removed and its disks restored. Strangers and a former guest were refused |
-| `cairn dev` restarts with its data | holds | experiment: after Ctrl-C, and after a kill of everything; test `a_restart_keeps_the_data_and_the_keys_and_may_grow_the_cluster` |
-
+[abandoned write]: bugs/an-abandoned-write-undoes-a-later-one.md#what-is-left
+[unreadable copy]: bugs/a-move-erases-unreadable-copies.md#what-is-left
+[long object]: bugs/no-room-to-replace-a-long-object.md
+[lease]: bugs/tags-starve-a-copy.md
+[slow reader]: bugs/a-slow-reader-is-cut-off.md
+[slow listing]: bugs/a-listing-takes-a-round-for-each-stale-key.md#what-is-left
+[deletes that free nothing]: bugs/deletes-of-absent-keys-fill-the-headroom.md#deletes-that-free-nothing
+[false repeat]: bugs/a-repeated-completion-has-unchecked-claims.md#what-is-left
+[shed puts]: bugs/shed-puts-empty-the-table.md
+[late backup]: bugs/a-backup-after-the-acceptance.md#what-is-left
 [stalled rebuild]: bugs/a-hung-disk-stalls-the-hand-over.md
 [survivor behind]: bugs/a-survivor-that-is-behind.md
 [survivor alone]: bugs/a-survivor-that-is-alone.md
@@ -222,7 +226,6 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 [unratified move]: bugs/errors-until-a-move-is-ratified.md
 [no room]: bugs/no-room-after-a-node-returns.md
 [full disk]: bugs/too-full-to-catch-up.md
-[wrong advice]: bugs/wrong-advice-during-a-rebuild.md
 [shedding lapses]: bugs/shedding-lapses-between-batches.md
 [recovered bucket]: bugs/an-old-disk-removes-a-recovered-bucket.md
 [rebuild after an upgrade]: bugs/an-empty-partition-seems-to-have-been-left.md#what-is-left
@@ -230,7 +233,6 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 [twin]: bugs/a-twin-with-the-same-address.md
 [excuses]: bugs/oracle-excuses.md
 [Version 2 links]: bugs/a-presigned-url-does-more-than-was-signed.md
-[withdrawn right]: bugs/a-withdrawn-right-returns.md
 [power cut]: bugs/a-restored-registry-is-believed.md#cost
 [refused delete]: bugs/a-refused-delete-has-happened.md
 [listed part]: bugs/a-listed-part-is-undone.md
@@ -238,15 +240,9 @@ Each cause of a broken promise is among the README's [known issues](../README.md
 [false trust]: bugs/a-false-trust-registry.md
 [unnamed node]: bugs/a-rebuild-without-a-late-node.md
 [members that left]: bugs/members-that-left-answer-for-lost-keys.md
-[other advice]: bugs/advice-that-misleads-an-operator.md
-[slow backup]: bugs/a-slow-backup-lacks-objects.md
-[rotten blocks]: bugs/a-different-block-rots-in-each-copy.md
-[too large]: bugs/a-refused-delete-has-happened.md#a-put-was-too-large-and-was-stored
-[no scrub]: bugs/the-scrub-never-reaches-the-end.md
 [nearly full]: bugs/a-nearly-full-member-is-not-asked.md
 [earlier date]: bugs/a-put-after-a-delete-is-dated-before-it.md
 [false double]: bugs/a-moved-node-takes-a-restore-for-a-twin.md
 [puts starve]: bugs/puts-starve-on-a-node-short-of-processors.md
 [lost history]: bugs/a-lost-history-outranks-later-puts.md
 [erased record]: bugs/a-leaver-erases-the-only-record-of-a-put.md
-[hidden tombstone]: bugs/a-hidden-tombstone-stalls-a-hand-over.md

@@ -25,4 +25,4 @@ While a restored registry was behind the disks, each write of a newer key logged
 
 To find every `500` by its request id, set `CAIRN_LOG=info,cairn_s3=debug`.
 
-An [outside check](../checking-the-promises-again.md) for secrets in the log can no longer be staged with `CAIRN_LOG=trace`, as it looks for a `TRACE` line and only `rustls` wrote any in its scene; with `CAIRN_LOG=trace,rustls=trace` it runs, and passes.
+An [outside check](../checking-the-promises-again.md) for secrets in the log can no longer be staged with `CAIRN_LOG=trace`, as it looks for a `TRACE` line and only `rustls` wrote any in its scene; with `CAIRN_LOG=trace,rustls=trace,s3s=trace` it runs, and passes.
