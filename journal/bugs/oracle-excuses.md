@@ -105,7 +105,7 @@ It now looks back past states that the store's own writes left damaged, provided
 
 `cluster` seed 173508208394060. A delete and a later put were flushed together, and a get that came between them rightly found nothing. All disks were then rolled back, and the loss accepted. No state of any drive had the tombstone, so the oracle held the cluster to that 404.
 
-Such a read may now also lapse with an acknowledged delete that began before it ended, is above every tombstone that was seen, and below what two drives had. `a_read_of_nothing_lapses_with_a_delete_that_a_put_replaced_within_one_flush` fails under the old rule.
+Such a read may now also lapse with an acknowledged delete that began before it ended and is below what two drives had, but only if no tombstone that was seen can explain the read. A second reader showed that the rule was looser without that last condition. `a_read_of_nothing_lapses_with_a_delete_that_a_put_replaced_within_one_flush` fails under the old rule.
 
 ## A false report: a wrecked drive that rotted again
 

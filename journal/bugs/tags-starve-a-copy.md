@@ -30,7 +30,10 @@ In `replica/copy.rs` and `replica/write.rs`, for objects longer than a window:
 Until the copy ends, up to three run side by side: the round's, and those for the commits of the object and of its claim. Each counts in full on the target, and on a source whose version has been replaced.
 In the case above, the cluster is now whole within 10 s, but in one run of two, one put of 38 got 507 meanwhile. A cure would be for the store to count shared chunks once. That was not tried.
 
-A lease still lasts its term if the answer that names it is lost or late, or if a background copy, a get, or a body that turns to another member is dropped while it opens.
+A lease still lasts its term if the answer that names it is lost or late, or if a background copy, or a body that turns to another member, is dropped while it opens.
+
+A tester's ranged gets hung up within 3 ms while the object's tags changed. Disks that were 16% full showed up to 206%, and puts got 507 for a minute, as they did before these fixes. The cause is not known: a get that is dropped while it opens does release its lease.
+Two scenes that hang up at each moment of a get did not show it, so it has no test.
 
 ## Test
 
