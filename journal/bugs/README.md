@@ -3,7 +3,7 @@
 One file for each bug that was known at commit 13e223f or has been found since: how it showed, its cause, the fix, its test, and what the fix cost.
 Its third line says who found it, as far as that was recorded. *The review of commit 13e223f* is the search for bugs that came before these fixes.
 
-A bug that is still open has a row under [Known issues](../../README.md#known-issues), and a test that is *expected to fail*. Such a test has a name that begins with `known_issue`, asserts the right behaviour,
+A bug that is still open is among the [known issues](../../docs/known-issues.md), and a test that is *expected to fail*. Such a test has a name that begins with `known_issue`, asserts the right behaviour,
 and is marked `#[should_panic(expected = "…")]` with the words of that assertion. So it runs with all the others, passes only while it fails for its bug's reason, and fails the build once the bug is gone.
 In the simulator, where a test has many seeds, those words should begin with `all say:`. They then match only if no seed fails in another way.
 

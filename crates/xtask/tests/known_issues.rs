@@ -1,4 +1,4 @@
-//! The README's known issues, the tests that are expected to fail, and the journal of bugs agree.
+//! The known issues, the tests that are expected to fail, and the journal of bugs agree.
 #![cfg(test)]
 
 use std::collections::BTreeSet;
@@ -10,7 +10,7 @@ use cairn_xtask::repository;
 const PREFIX: &str = "known_issue_";
 
 #[test]
-fn the_readme_names_exactly_the_tests_that_are_expected_to_fail() {
+fn the_known_issues_name_exactly_the_tests_that_are_expected_to_fail() {
     let mut tests = BTreeSet::new();
     for file in files(&repository().join("crates"), "rs") {
         let code = fs::read_to_string(&file).unwrap();
@@ -23,8 +23,8 @@ fn the_readme_names_exactly_the_tests_that_are_expected_to_fail() {
             tests.insert(name.to_owned());
         }
     }
-    let readme = fs::read_to_string(repository().join("README.md")).unwrap();
-    let named = words(&readme).filter(|word| word.starts_with(PREFIX)).map(String::from);
+    let page = fs::read_to_string(repository().join("docs/known-issues.md")).unwrap();
+    let named = words(&page).filter(|word| word.starts_with(PREFIX)).map(String::from);
     assert_eq!(named.collect::<BTreeSet<_>>(), tests);
 }
 
