@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use cairn_map::Rule;
 use cairn_store::LatencyLimits;
 
 const MIB: u64 = 1 << 20;
@@ -53,6 +54,8 @@ pub struct Config {
     pub sweep_every: Duration,
     /// The age at which a multipart upload counts as abandoned.
     pub upload_lifetime: Duration,
+    /// A rule to break. Only for simulations, which must notice; it gains nothing.
+    pub omit: Option<Rule>,
 }
 
 impl Default for Config {
@@ -73,6 +76,7 @@ impl Default for Config {
             lease: Duration::from_secs(60),
             sweep_every: Duration::from_secs(600),
             upload_lifetime: Duration::from_secs(7 * 24 * 3600),
+            omit: None,
         }
     }
 }

@@ -4,15 +4,11 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::format_7::OldMap;
-use crate::{Change, Epoch, Map, registry};
-
-/// The first byte of every encoding.
-const FORMAT: u8 = 9;
-/// Still read. Its changes are the same, and its maps end before five collections and a trail.
-const SHORTER_FORMAT: u8 = 8;
-/// Still read, by [`crate::format_7`].
-const OLD_FORMAT: u8 = 7;
+use crate::compat::Format;
+use crate::compat::changes_9::Change9;
+use crate::compat::format_7::Map7;
+use crate::compat::format_9::Map9;
+use crate::{Change, Map, registry};
 
 const AMPLE_BYTES_PER_PARTITION: usize = 32;
 
@@ -38,17 +34,10 @@ impl Map {
 
     /// From a snapshot.
     pub fn decode(snapshot: &[u8]) -> Result<Self, Undecodable> {
-        match snapshot.first() {
-            Some(&OLD_FORMAT) => decode::<OldMap>(OLD_FORMAT, snapshot).map(Self::from),
-            Some(&SHORTER_FORMAT) => {
-                let mut map: Self = decode(SHORTER_FORMAT, &[snapshot, &[0; 7]].concat())?;
-                // It does not say which removals came after its rebuild.
-                if map.rebuilt_at > Epoch(0) {
-                    map.unsure_removals = map.removed_buckets.clone();
-                }
-                Ok(map)
-            }
-            _ => decode(FORMAT, snapshot),
+        match split_format(snapshot)? {
+            (Format::V7, body) => decode::<Map7>(body).map(Self::from),
+            (Format::V9, body) => decode::<Map9>(body).map(Self::from),
+            (Format::V10, body) => decode(body),
         }
     }
 
@@ -60,14 +49,11 @@ impl Map {
             self.leap(skipped);
             return true;
         }
-        self.follows_format_7 = delta.first() == Some(&OLD_FORMAT);
-        let format = match delta.first() {
-            Some(&earlier @ (OLD_FORMAT | SHORTER_FORMAT)) => earlier,
-            _ => FORMAT,
-        };
-        let applied = decode::<Vec<Change>>(format, delta).is_ok_and(|it| self.apply(&it).is_ok());
-        self.follows_format_7 = false;
-        if applied && format != FORMAT {
+        let Ok((format, changes)) = decode_changes(delta) else { return false };
+        self.rules = format;
+        let applied = self.apply(&changes).is_ok();
+        self.rules = Format::default();
+        if applied && format == Format::V7 {
             self.drop_those_heard_from_roll_call();
             // A node that starts from that release's next snapshot has none either.
             self.acceptances = Default::default();
@@ -84,22 +70,40 @@ impl Change {
 
     /// From a delta. A leap has none.
     pub fn decode(delta: &[u8]) -> Result<Vec<Self>, Undecodable> {
-        registry::skipped_by(delta).map_or_else(|| decode(FORMAT, delta), |_| Ok(Vec::new()))
+        match registry::skipped_by(delta) {
+            Some(_) => Ok(Vec::new()),
+            None => decode_changes(delta).map(|(_, changes)| changes),
+        }
     }
 }
 
 fn encode(value: &impl Serialize, expected_bytes: usize) -> Bytes {
     let mut bytes = Vec::with_capacity(expected_bytes);
-    bytes.push(FORMAT);
+    bytes.push(Format::default() as u8);
     postcard::to_extend(value, bytes).expect("a vector takes any length").into()
 }
 
-fn decode<T: DeserializeOwned>(expected: u8, bytes: &[u8]) -> Result<T, Undecodable> {
-    match bytes.split_first() {
-        Some((&format, rest)) if format == expected => {
-            postcard::from_bytes(rest).map_err(|_| Undecodable::Corrupt)
+fn decode_changes(delta: &[u8]) -> Result<(Format, Vec<Change>), Undecodable> {
+    let (format, body) = split_format(delta)?;
+    let changes = match format {
+        Format::V7 | Format::V9 => {
+            decode::<Vec<Change9>>(body)?.into_iter().map(Change::from).collect()
         }
-        Some((&format, _)) => Err(Undecodable::Format(format)),
-        None => Err(Undecodable::Corrupt),
+        Format::V10 => decode(body)?,
+    };
+    Ok((format, changes))
+}
+
+fn split_format(bytes: &[u8]) -> Result<(Format, &[u8]), Undecodable> {
+    let (&number, body) = bytes.split_first().ok_or(Undecodable::Corrupt)?;
+    let known = [Format::V7, Format::V9, Format::V10].into_iter().find(|&it| it as u8 == number);
+    Ok((known.ok_or(Undecodable::Format(number))?, body))
+}
+
+/// Bytes that are left over would be lost, so they are refused.
+fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Undecodable> {
+    match postcard::take_from_bytes(body) {
+        Ok((value, [])) => Ok(value),
+        _ => Err(Undecodable::Corrupt),
     }
 }

@@ -89,7 +89,7 @@ impl Map {
         }
     }
 
-    /// As earlier formats did. A node that replays their changes must reach the map of their snapshots.
+    /// As format 7 did. A node that replays its changes must reach the map of its snapshots.
     pub(crate) fn drop_those_heard_from_roll_call(&mut self) {
         let unheard = self.roll_call.iter().filter(|(node, _)| self.is_unheard(node));
         self.roll_call = unheard.map(|(node, left)| (node.clone(), left.clone())).collect();
@@ -112,16 +112,14 @@ mod tests {
     /// Otherwise a node that has read the snapshot could make a call that the others cannot follow.
     #[test]
     fn an_answer_in_an_earlier_format_leaves_the_list_as_its_snapshot_has_it() {
-        for format in [7, 8] {
-            let rebuilt = Map::new(ClusterId(1), (2, 3)).rebuilt(Epoch(0));
-            let mut map = rebuilt.with_roll_call(&[], &["heard".into(), "away".into()]);
-            let (node, rebuilt_at) = (String::from("heard"), map.rebuilt_at());
-            let call = Change::CallNode { node: node.clone(), rebuilt_at };
-            let except = PartitionSet::default();
-            let answer = Change::AnswerRollCall { node, rebuilt_at, partition_count: 0, except };
-            assert!(map.follow(&[&[format], &Change::encode(&[answer])[1..]].concat()));
-            assert!(map.unheard().eq(["away"]));
-            assert!(map.follow(&Change::encode(&[call])));
-        }
+        let rebuilt = Map::new(ClusterId(1), (2, 3)).rebuilt(Epoch(0));
+        let mut map = rebuilt.with_roll_call(&[], &["heard".into(), "away".into()]);
+        let (node, rebuilt_at) = (String::from("heard"), map.rebuilt_at());
+        let call = Change::CallNode { node: node.clone(), rebuilt_at };
+        let except = PartitionSet::default();
+        let answer = Change::AnswerRollCall { node, rebuilt_at, partition_count: 0, except };
+        assert!(map.follow(&[&[7], &Change::encode(&[answer])[1..]].concat()));
+        assert!(map.unheard().eq(["away"]));
+        assert!(map.follow(&Change::encode(&[call])));
     }
 }

@@ -23,7 +23,7 @@ use rustls::{
 };
 
 /// The wire formats that this build speaks, best first. The handshake picks one, by ALPN.
-const WIRE_FORMATS: [&[u8]; 1] = [b"cairn/3"];
+const WIRE_FORMATS: [&[u8]; 1] = [b"cairn/4"];
 
 /// What makes a node a member of its cluster: 256 random bits.
 #[derive(Clone)]
@@ -240,11 +240,11 @@ mod tests {
         let present = Credentials::new(&Secret::generate(), &[]);
         let mut other = present.clone();
         Arc::make_mut(&mut other.client).alpn_protocols =
-            vec![b"cairn/1".to_vec(), b"cairn/2".to_vec()];
+            vec![b"cairn/2".to_vec(), b"cairn/3".to_vec()];
         let error = call(other.clone(), present.clone()).await.unwrap_err();
-        assert!(error.to_string().contains("NoApplicationProtocol"), "{error}");
+        assert!(error.to_string().contains("a release of Cairn that cannot work with"), "{error}");
 
-        Arc::make_mut(&mut other.client).alpn_protocols.push(b"cairn/3".to_vec());
+        Arc::make_mut(&mut other.client).alpn_protocols.push(b"cairn/4".to_vec());
         call(other, present).await.unwrap();
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Applied;
+use crate::compat::Format;
 use crate::{BucketAccess, BucketId, Grant, Map, Privilege, Refusal};
 
 impl Map {
@@ -55,7 +56,7 @@ impl Map {
 
     /// To withdraw what this map does not grant counts too, as some backup may grant it.
     pub(super) fn count_withdrawal(&mut self, privilege: Privilege) {
-        if !self.follows_format_7 {
+        if self.has_rules_of(Format::V9) {
             *self.withdrawals.entry(privilege).or_default() += 1;
             (self.reshaped_at, self.catalog_changed_at) = (self.epoch, self.epoch);
         }

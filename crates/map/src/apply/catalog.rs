@@ -1,6 +1,7 @@
 //! Merging what a disk remembers into a map that has forgotten it.
 
 use super::{Applied, require};
+use crate::compat::Format;
 use crate::{Bucket, BucketAccess, BucketId, CatalogEntry, Epoch, Map, Refusal};
 
 impl Map {
@@ -10,7 +11,7 @@ impl Map {
             CatalogEntry::Removed(id) if self.bucket(id).is_none() => {
                 self.last_bucket = self.last_bucket.max(id);
                 self.removed_buckets.insert(id);
-                if !self.follows_format_7 {
+                if self.has_rules_of(Format::V9) {
                     self.unsure_removals.insert(id);
                 }
                 Ok(())
@@ -62,7 +63,8 @@ impl Map {
         self.bucket_names.remove(&bucket.name);
         // A coordinator that has not heard of the doubt must not be answered.
         self.fenced_at = self.epoch;
-        let cors = if self.follows_format_7 { bucket.cors.clone() } else { Default::default() };
+        let cors =
+            if self.has_rules_of(Format::V9) { Default::default() } else { bucket.cors.clone() };
         self.add_bucket(Bucket { name, access, cors, in_doubt: true, ..Bucket::clone(&bucket) })
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use siphasher::sip::SipHasher13;
 
 use super::{Applied, require};
+use crate::compat::Format;
 use crate::{Bucket, BucketAccess, BucketId, CatalogEntry, Change, Epoch, Map, Privilege, Refusal};
 
 impl Map {
@@ -50,7 +51,7 @@ impl Map {
         let id = BucketId(count << u32::BITS | hasher.finish() >> u32::BITS);
         let bucket = Bucket::new(id, name.into(), created_ms, grouping_depth, self.epoch);
         self.add_bucket(Bucket { access: access.clone(), ..bucket })?;
-        if !self.follows_format_7 {
+        if self.has_rules_of(Format::V9) {
             for creator in access.grants.keys() {
                 *self.creations.entry(creator.clone()).or_default() += 1;
             }

@@ -1,0 +1,51 @@
+//! Maps and deltas that earlier releases wrote.
+//!
+//! Each file has steps from that release's tests and simulated runs. A step is a map, a delta, and the
+//! map that it led to. Each of those begins with its length, in four bytes. No later build can write
+//! these files, so a failure here is mended in `src/compat/`, or by keeping the old rule for old deltas.
+
+use std::collections::HashSet;
+
+use cairn_map::{Change, Map, Undecodable};
+
+/// From commit 13e223f.
+const FORMAT_7: &[u8] = include_bytes!("format_7.bin");
+
+fn steps(mut rest: &[u8]) -> impl Iterator<Item = [&[u8]; 3]> {
+    let mut next = move || {
+        let (length, bytes) = rest.split_first_chunk()?;
+        let part;
+        (part, rest) = bytes.split_at(u32::from_le_bytes(*length) as usize);
+        Some(part)
+    };
+    std::iter::from_fn(move || Some([next()?, next()?, next()?]))
+}
+
+/// Gives how many kinds of change there were.
+fn replay(file: &[u8]) -> usize {
+    let mut kinds = HashSet::new();
+    for [before, delta, after] in steps(file) {
+        let changes = Change::decode(delta).expect("the delta is intact");
+        kinds.extend(changes.iter().map(std::mem::discriminant));
+        let mut map = Map::decode(before).expect("the map is intact");
+        assert!(map.follow(delta), "{changes:?}");
+        assert_eq!(Ok(&map), Map::decode(after).as_ref(), "{changes:?}");
+        assert_eq!(Map::decode(&map.encode()), Ok(map));
+    }
+    kinds.len()
+}
+
+#[test]
+fn a_delta_of_format_7_leads_from_one_old_map_to_the_next() {
+    assert!(replay(FORMAT_7) > 25);
+}
+
+#[test]
+fn a_map_of_an_unknown_format_or_with_bytes_left_over_is_refused() {
+    let [map, ..] = steps(FORMAT_7).next().unwrap();
+    for format in [8, 200] {
+        let other = [&[format], &map[1..]].concat();
+        assert_eq!(Map::decode(&other), Err(Undecodable::Format(format)));
+    }
+    assert_eq!(Map::decode(&[map, &[0]].concat()), Err(Undecodable::Corrupt));
+}
