@@ -19,18 +19,13 @@ impl ServingDisk {
 }
 
 /// Gives a first note to a disk that is new, or was last run by a release that kept none. With no note it
-/// would count as away at every acceptance so far. It is taken to have been heard in those, unless it
-/// `is_old`, and then in those that it has seen.
-pub(super) async fn begin_noting(
-    store: &Handle,
-    stamp: &Stamp,
-    map: &Map,
-    is_old: bool,
-) -> Result<(), Error> {
+/// would count as away at every acceptance so far. A new disk has nothing that can have been given up.
+/// Any other may have missed each acceptance that it has not seen.
+pub(super) async fn begin_noting(store: &Handle, stamp: &Stamp, map: &Map) -> Result<(), Error> {
     if stamp.notes_acceptances || !map.has_had_doubts() || store.stat(key()).await?.is_some() {
         return Ok(());
     }
-    note(store, if is_old { stamp.seen.epoch } else { map.epoch() }).await
+    note(store, if stamp.count() == 0 { map.epoch() } else { stamp.seen.epoch }).await
 }
 
 async fn note(store: &Handle, epoch: Epoch) -> Result<(), Error> {
