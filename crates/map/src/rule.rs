@@ -89,11 +89,13 @@ pub enum Rule {
     Withdrawals,
     /// It says so only if no higher ballot has been reserved by then.
     ConfirmedWithdrawals,
+    /// A disk that went down together with the registry is in doubt if both its peers lose their writes.
+    UnvouchedSurvivors,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 40] = [
+    pub const ALL: [Self; 41] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -134,5 +136,6 @@ impl Rule {
         Self::UnvouchedDisks,
         Self::Withdrawals,
         Self::ConfirmedWithdrawals,
+        Self::UnvouchedSurvivors,
     ];
 }

@@ -72,7 +72,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         // The model has no uploads. The simulator's `failed_completions` tests miss this.
         Rule::CompletionsBeforeFloors => return None,
         // Nor does its registry restart. The simulator's `registry_runs` tests miss these.
-        Rule::RegistryRuns | Rule::UnvouchedDisks => return None,
+        Rule::RegistryRuns | Rule::UnvouchedDisks | Rule::UnvouchedSurvivors => return None,
         // The model has no buckets. The simulator's `catalogs` tests miss this.
         Rule::Catalogs => return None,
     })

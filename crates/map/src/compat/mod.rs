@@ -106,6 +106,7 @@ impl Rule {
     pub(crate) fn first_format(self) -> Format {
         match self {
             Self::RestoredWritesAreVetted | Self::Horizon => Format::V9,
+            Self::UnvouchedSurvivors => Format::V10,
             _ => Format::V7,
         }
     }

@@ -231,8 +231,8 @@ fn is_leaving_made_up(world: &World, partition: PartitionId) -> bool {
 }
 
 /// Whether, since `partition` was last sound, two of its members had truly lost their writes, and
-/// the third had too or was on record as behind. A crash or a timeout is neither. The only other
-/// cause is a floor that a rebuild has lost.
+/// the third had too, was on record as behind, or had gone down with the registry. A crash or a
+/// timeout is none of those. The only other cause is a floor that a rebuild has lost.
 pub fn may_be_in_doubt(world: &World, partition: PartitionId) -> bool {
     if is_doubted_for_a_floor(world, partition) {
         return true;
@@ -261,11 +261,20 @@ pub fn may_be_in_doubt(world: &World, partition: PartitionId) -> bool {
     };
     // A restored registry may have had a sound history of its own meanwhile.
     let is_conclusive = |state: &_| is_sound(state) && !world.registry.has_forked();
-    let is_excused = states.take_while(|state| !is_conclusive(state)).any(|(map, id, it)| {
+    let is_unvouched = |disk: &Disk, id| {
+        disk.unvouched.contains(id)
+            && world.registry.has_restarted()
+            && world.machine_of(disk).starts().len() > 1
+    };
+    let excuse = states.take_while(|state| !is_conclusive(state)).find_map(|(map, id, it)| {
         let seats = it.seats.iter().map(|&seat| map.seated(seat)).zip(it.newcomers);
         let mut survivors = seats.filter(|&(disk, is_new)| !is_new && !has_lost_writes(disk, id));
-        let survivor = survivors.next();
-        survivors.next().is_none() && survivor.is_none_or(|(disk, _)| disk.behind.contains(id))
+        match (survivors.next(), survivors.next()) {
+            (None, _) => Some(Excuse::SurvivorBehind),
+            (Some((disk, _)), None) if disk.behind.contains(id) => Some(Excuse::SurvivorBehind),
+            (Some((disk, _)), None) if is_unvouched(disk, id) => Some(Excuse::SurvivorUnvouched),
+            _ => None,
+        }
     });
-    is_excused.then(|| Excuse::SurvivorBehind.invoke()).is_some()
+    excuse.map(Excuse::invoke).is_some()
 }

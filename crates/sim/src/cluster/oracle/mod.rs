@@ -45,6 +45,8 @@ pub enum Excuse {
     NoIntactCopy,
     /// Two members lost their writes, and the third really was behind.
     SurvivorBehind,
+    /// Two members lost their writes, and the third had gone down with the registry.
+    SurvivorUnvouched,
     /// A value that lay below a forgotten floor is disputed, and is not the last that was acknowledged.
     Disputed,
     /// The last acknowledged write is disputed, as it lay below a floor of another history.
@@ -55,12 +57,13 @@ pub enum Excuse {
 
 impl Excuse {
     /// Every one.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::LostWithoutRecord,
         Self::GivenUp,
         Self::TurnedBack,
         Self::NoIntactCopy,
         Self::SurvivorBehind,
+        Self::SurvivorUnvouched,
         Self::Disputed,
         Self::DisputedAcrossHistories,
         Self::DisputedAfterAcceptance,
@@ -74,6 +77,7 @@ impl Excuse {
             Self::TurnedBack => "runs excused by limit 3: two nodes were turned back, unrecorded",
             Self::NoIntactCopy => "runs excused for an error: no intact copy was left",
             Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
+            Self::SurvivorUnvouched => "runs excused for an error: the survivor was unvouched",
             Self::Disputed => "runs excused for an error: a dead value was disputed",
             Self::DisputedAcrossHistories => "runs excused for an error: a live value was disputed",
             Self::DisputedAfterAcceptance => {
