@@ -192,7 +192,8 @@ pub enum Error {
     Damaged,
     /// Two replicas were lost and the third may have missed writes, or the object or upload is disputed.
     #[error(
-        "two of this key's three disks were lost, and the third may have missed writes; read it \
+        "two of this key's three disks were lost, and the third may have missed writes, or a disk has \
+         diverged after a restore; read it \
          as possibly stale, or have an operator accept the survivor's state; if no partition is in \
          doubt, a restore has brought back an object that was probably deleted, so delete or put it again; \
          or an upload may have been completed, so abort it (a possibly stale listing of uploads shows it)"

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::branches::Branches;
 use crate::{Bucket, Change, Disk, DiskId, Epoch, Map, Partition, PartitionId};
 
 /// More epochs than any copy can lag by, [leaps](crate::leaps) included. Disks may hold versions from
@@ -26,6 +27,8 @@ impl Map {
         map.last_disk.0 += ID_MARGIN;
         map.catalog_changed_at = now;
         map.copys_trail = self.trail.clone();
+        map.rebuild_skips.push(Epoch(self.epoch.0 + 1)..now);
+        map.branches = Branches::anew(self);
         map.unsure_removals = self.removed_buckets.clone();
         map.forget_floors_before(now);
         let renewed = self.partitions().map(|(_, mut partition)| {

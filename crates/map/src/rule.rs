@@ -91,11 +91,13 @@ pub enum Rule {
     ConfirmedWithdrawals,
     /// A disk that went down together with the registry is in doubt if both its peers lose their writes.
     UnvouchedSurvivors,
+    /// Under a rebuilt map, a disk stays closed if another history has written to one of its partitions.
+    OneHistory,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 41] = [
+    pub const ALL: [Self; 42] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -137,5 +139,6 @@ impl Rule {
         Self::Withdrawals,
         Self::ConfirmedWithdrawals,
         Self::UnvouchedSurvivors,
+        Self::OneHistory,
     ];
 }

@@ -39,6 +39,11 @@ pub enum Trouble {
          disks you can, and then run `cairn admin accept-survivors`"
     )]
     Doubted { partitions: usize },
+    #[error(
+        "{disk} has diverged: it has writes of another history in {partitions} partitions, which are \
+         in doubt; save them with `cairn check-disk --export` before you accept the survivors"
+    )]
+    Diverged { disk: DiskId, partitions: usize },
 }
 
 impl Map {
@@ -49,6 +54,7 @@ impl Map {
             troubles.push(Trouble::Unplaced);
         }
         troubles.extend(self.unheard().map(|node| Trouble::Unheard { node: node.into() }));
+        troubles.extend(self.divergence_troubles());
         if !self.doubted.is_empty() {
             troubles.push(Trouble::Doubted { partitions: self.doubted.len() });
         }

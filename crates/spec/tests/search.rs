@@ -69,6 +69,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::FlushesAreNoted => return None,
         // The model has one history of the map. The simulator's `restored` tests miss these.
         Rule::Vows | Rule::Probation => return None,
+        // And its `two_histories` tests miss this.
+        Rule::OneHistory => return None,
         // The model has no uploads. The simulator's `failed_completions` tests miss this.
         Rule::CompletionsBeforeFloors => return None,
         // Nor does its registry restart. The simulator's `registry_runs` tests miss these.

@@ -237,6 +237,14 @@ impl FloorNotes {
         Ok(Floors { partition_count: table.partition_count, floors: floors.collect() })
     }
 
+    /// All the floors that the disk has settled.
+    pub async fn settled(&self, map: &Map) -> Result<Floors, Error> {
+        let table = self.table(map.partition_count()).await?.read();
+        let floors = table.notes.keys().map(|&it| (it, table.floor(it)));
+        let floors = floors.filter(|&(_, floor)| floor > Epoch(0)).collect();
+        Ok(Floors { partition_count: table.partition_count, floors })
+    }
+
     /// What gives the version under which the disk is to store a copy of a value.
     pub async fn judge(&self, key: &Key, version: Version) -> Result<impl Fn() -> Version, Error> {
         let (rebuilt_at, count) = {

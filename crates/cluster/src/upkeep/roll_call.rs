@@ -27,6 +27,7 @@ impl Host {
             job.set_left(1);
             self.begin_to_wait_for_drives(&self.node.map());
             self.retry_disks();
+            self.retry_diverged_disks();
             let mut backoff = self.upkeep.backoff();
             while let Some(map) = Some(self.node.map()).filter(|map| is_called(map)) {
                 let except = job.wait(Blocker::Index, self.not_handed_over(&map)).await;
@@ -45,9 +46,11 @@ impl Host {
     /// The partitions of which this node's devices may have something that the members lack. `None`
     /// if it cannot tell, as one of its disks is away or one of its drives is missing or fails.
     async fn not_handed_over(self: &Arc<Self>, map: &Map) -> Option<PartitionSet> {
-        let serving = self.serving.lock().clone();
+        let mut serving = self.serving.lock().clone();
+        serving.retain(|_, disk| disk.is_admitted_by(map));
         let is_away = |disk: &Disk| {
-            !disk.is_lost() && disk.opened_at > Epoch(0) && !serving.contains_key(&disk.id)
+            let is_here = serving.contains_key(&disk.id) || self.has_diverged(disk.id);
+            !disk.is_lost() && disk.opened_at > Epoch(0) && !is_here
         };
         let are_known = self.slots.read(|slots| slots.values().all(|it| it.is_known(&serving)))
             && self.unread_drives(map).is_empty();

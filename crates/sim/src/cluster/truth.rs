@@ -100,6 +100,7 @@ impl World {
             || machine.life().is_some_and(|life| life.process.is_paused())
             || self.network.is_unreliable(machine.id)
             || drive.has_failed()
+            || machine.diverged_slots().into_iter().any(|slot| machine.drives()[slot] == *drive)
     }
 
     /// Whether its node has not opened `drive`, which lets no write through.

@@ -1,19 +1,20 @@
-//! The only four reasons for which a key may still give errors once the faults have been lifted.
+//! The only reasons for which a key may still give errors once the faults have been lifted.
 //!
 //! The simulated operator gives up an object or a bucket, or accepts a survivor, only for these. Any
 //! other error stays, and the run fails as stuck.
 
 use std::collections::BTreeSet;
+use std::rc::Rc;
 
 use cairn_cluster::Operation;
 use cairn_cluster::key::{self, Kind};
 use cairn_map::{Bucket, Change, Disk, Epoch, Map, Partition, PartitionId};
 use cairn_store::{Key, Stat, Version};
 
-use super::Excuse;
 use super::copies::{Copies, State, Timeline};
-use crate::cluster::World;
+use super::{Excuse, Order};
 use crate::cluster::machinery::{Autopsy, Drive, Revision, executor};
+use crate::cluster::{Machine, World, ms};
 
 /// Whether the newest version that a member has of `key` is intact on no drive within reach, and cannot
 /// be put together from the disks that the map has it on.
@@ -155,6 +156,28 @@ fn is_doubted_for_a_floor(world: &World, partition: PartitionId) -> bool {
         && has_lost_a_floor(world)
 }
 
+/// Whether two histories can have written to one partition. The vows forbid that, unless a node has
+/// forgotten its own, or an operator has given up the disks that had made them.
+pub fn may_have_diverged(world: &World) -> bool {
+    let is_restored =
+        |it: &Rc<Machine>| !it.folder().replacements(ms(0), executor::now()).is_empty();
+    let gives_up = |it: &Order| matches!(it.operation, Operation::DeclareLost(_));
+    let is_excused = (world.registry.has_forked() || world.registry.restorations() > 1)
+        && (world.machines().iter().any(is_restored) || world.orders().iter().any(gives_up));
+    is_excused.then(|| Excuse::Diverged.invoke()).is_some()
+}
+
+/// Whether a diverged disk has put `partition` in doubt, and that has not been accepted since.
+fn is_doubted_for_a_diverged_disk(world: &World, partition: PartitionId) -> bool {
+    let revisions = world.registry.revisions();
+    let changes = revisions.iter().flat_map(|it| it.changes.iter()).rev();
+    let mut changes = changes.take_while(|it| **it != Change::AcceptSurvivor { partition });
+    changes.any(|it| {
+        matches!(it, Change::NoteDiverged { partition_count, partitions, .. }
+            if partitions.contains(PartitionId(partition.0 % partition_count)))
+    }) && may_have_diverged(world)
+}
+
 /// Whether a member has `key` as disputed, and that write really lay below a floor before a rebuild.
 /// It must not be the last that was acknowledged, unless that floor rose in another history.
 /// Or else an operator may have given it up, and it hides no value that was acknowledged since.
@@ -232,9 +255,11 @@ fn is_leaving_made_up(world: &World, partition: PartitionId) -> bool {
 
 /// Whether, since `partition` was last sound, two of its members had truly lost their writes, and
 /// the third had too, was on record as behind, or had gone down with the registry. A crash or a
-/// timeout is none of those. The only other cause is a floor that a rebuild has lost.
+/// timeout is none of those. The only other causes are a floor that a rebuild has lost, and a disk
+/// that has diverged.
 pub fn may_be_in_doubt(world: &World, partition: PartitionId) -> bool {
-    if is_doubted_for_a_floor(world, partition) {
+    if is_doubted_for_a_floor(world, partition) || is_doubted_for_a_diverged_disk(world, partition)
+    {
         return true;
     } else if is_leaving_made_up(world, partition) {
         return false;

@@ -20,7 +20,7 @@ pub use copies::Timelines;
 pub use endings::{Ending, Endings};
 pub use errors::{
     harmed_drives_of, has_value_set_aside, is_beyond_repair, is_rightly_disputed,
-    is_rightly_doubted, may_be_in_doubt, was_buried,
+    is_rightly_doubted, may_be_in_doubt, may_have_diverged, was_buried,
 };
 pub use flushed::check_acknowledgement;
 pub use history::History;
@@ -47,6 +47,8 @@ pub enum Excuse {
     SurvivorBehind,
     /// Two members lost their writes, and the third had gone down with the registry.
     SurvivorUnvouched,
+    /// Two histories of the map took writes, as machines had gone back with the registry.
+    Diverged,
     /// A value that lay below a forgotten floor is disputed, and is not the last that was acknowledged.
     Disputed,
     /// The last acknowledged write is disputed, as it lay below a floor of another history.
@@ -57,13 +59,14 @@ pub enum Excuse {
 
 impl Excuse {
     /// Every one.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::LostWithoutRecord,
         Self::GivenUp,
         Self::TurnedBack,
         Self::NoIntactCopy,
         Self::SurvivorBehind,
         Self::SurvivorUnvouched,
+        Self::Diverged,
         Self::Disputed,
         Self::DisputedAcrossHistories,
         Self::DisputedAfterAcceptance,
@@ -78,6 +81,7 @@ impl Excuse {
             Self::NoIntactCopy => "runs excused for an error: no intact copy was left",
             Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
             Self::SurvivorUnvouched => "runs excused for an error: the survivor was unvouched",
+            Self::Diverged => "runs excused for an error: two histories had taken writes",
             Self::Disputed => "runs excused for an error: a dead value was disputed",
             Self::DisputedAcrossHistories => "runs excused for an error: a live value was disputed",
             Self::DisputedAfterAcceptance => {

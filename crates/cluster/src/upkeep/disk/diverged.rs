@@ -1,0 +1,150 @@
+//! Keeping a disk closed whose writes cannot be ordered against those of the others.
+//!
+//! The rule is the map's: see [`Branch`](cairn_map::Branch). A diverged disk neither serves nor hands
+//! over, and is formatted only by an operator's command, once it has been declared lost.
+
+use std::collections::BTreeMap;
+
+use cairn_map::{
+    Branch, Change, DiskId, DivergedDisk, Epoch, Map, PartitionId, PartitionSet, Refusal, Rule,
+    Timeline,
+};
+use cairn_store::{Error, Handle, Key};
+
+use super::open::{DiskOpener, OpenFailure, unratified};
+use crate::floors::whole_of;
+use crate::key;
+use crate::restore::{DiskVow, FloorNotes};
+use crate::upkeep::Host;
+use crate::upkeep::anti_entropy::PAGE_ENTRIES;
+
+/// A disk that has diverged, and has put its partitions in doubt.
+pub(super) struct Divergence {
+    /// What an operator is told.
+    pub advice: String,
+    /// Whether an operator has been told before, and the map does not count on the disk.
+    pub may_be_replaced: bool,
+}
+
+impl DiskOpener<'_> {
+    /// Has a rebuilt `map` admit the history of the disk with that `label`, unless it has diverged.
+    pub(super) async fn admit_history(
+        &self,
+        label: DiskId,
+        store: &Handle,
+        map: &Map,
+    ) -> Result<Option<Divergence>, OpenFailure> {
+        let (host, rebuilt_at) = (self.host, map.rebuilt_at());
+        let timeline = DiskVow::timeline_before(store, rebuilt_at).await?;
+        let Some(timeline) = timeline.filter(|_| map.obeys(Rule::OneHistory)) else {
+            return Ok(None);
+        };
+        let disk = (label, timeline.last);
+        // An operator has chosen the other side, so it does not matter who comes first this time.
+        let is_given_up = map.has_diverged(disk) && self.member(label, map).is_none();
+        if !is_given_up {
+            let written = last_written(host, store, &timeline, map).await?;
+            let branch = host.node.map().branch(timeline, &written);
+            self.let_the_copys_side_go_first(label, &branch, map).await;
+            match host.insist(Change::AdmitBranch { rebuilt_at, branch }).await {
+                Ok(()) | Err(Refusal::AlreadySo) => return Ok(None),
+                Err(Refusal::Diverged) => self.cast_doubt(disk, written, map).await?,
+                Err(refusal) => return Err(refusal.into()),
+            }
+        }
+        tracing::warn!(path = "disk-diverged", "{label} has served in another history");
+        Ok(Some(Divergence { advice: self.advice(label, map), may_be_replaced: is_given_up }))
+    }
+
+    /// The disk, if `map` counts on the one that is here.
+    fn member(&self, label: DiskId, map: &Map) -> Option<DiskId> {
+        let is_here = self.host.slots.read(|slots| !slots[&self.spec.path].is_second_copy);
+        let entry = map.disk(label).filter(|it| !it.is_lost() && it.node == self.host.id());
+        entry.filter(|_| is_here).map(|it| it.id)
+    }
+
+    /// Of two sides, the one that comes second stays closed. That should be the one whose map was not
+    /// rebuilt from, so it waits a while. Either order is safe.
+    async fn let_the_copys_side_go_first(&self, label: DiskId, branch: &Branch, map: &Map) {
+        let apart = map.written_apart(branch).into_iter().filter_map(|id| map.partition(id));
+        let peers = Vec::from_iter(apart.flat_map(|it| it.seats).filter(|&it| it != label));
+        let have_opened = |now: &Map| {
+            let mut peers = peers.iter().filter_map(|&it| now.disk(it));
+            peers.all(|it| it.is_lost() || it.opened_at > now.rebuilt_at())
+        };
+        let (runtime, patience) = (&self.host.node.env.runtime, self.host.upkeep.work_timeout());
+        runtime.within(patience, self.host.follower().until(have_opened)).await;
+    }
+
+    /// It may have the last copy of a write in any partition that it has keys of.
+    async fn cast_doubt(
+        &self,
+        disk: DivergedDisk,
+        written: BTreeMap<PartitionId, Epoch>,
+        map: &Map,
+    ) -> Result<(), OpenFailure> {
+        let (host, partition_count) = (self.host, map.partition_count());
+        let partitions: PartitionSet = written.into_keys().collect();
+        host.ensure(Change::NoteDiverged { disk, partition_count, partitions }).await?;
+        host.guard.secure(host.node.map().shape()).await.map_err(|_| unratified())
+    }
+
+    fn advice(&self, label: DiskId, map: &Map) -> String {
+        let (node, path) = (&self.host.name, &self.spec.path);
+        let what = format!(
+            "{label} has diverged: after a restore, it and other disks took writes apart from each \
+             other, and nothing says which came later. Save its objects with `cairn check-disk \
+             {path} --export FOLDER`"
+        );
+        let end = "run `cairn admin accept-survivors`, replace it, and put back the objects that you \
+                   need";
+        match self.member(label, map) {
+            None => format!("{what}. Then {end}"),
+            Some(DiskId(number)) => format!(
+                "{what}. Then run `cairn admin declare-lost {node} {number}`, {end}. To keep its side \
+                 instead, stop the nodes of the other, and run `cairn admin rebuild-registry` with \
+                 --without for each of them"
+            ),
+        }
+    }
+}
+
+impl Host {
+    /// Whether one of this node's devices is the diverged `disk`.
+    pub(in crate::upkeep) fn has_diverged(&self, disk: DiskId) -> bool {
+        self.slots.read(|slots| slots.values().any(|it| it.diverged == Some(disk)))
+    }
+}
+
+/// For each partition that `store` has anything of, the last epoch of its own `timeline` in which that
+/// was written. A floor stands in for the tombstones that were dropped under it.
+async fn last_written(
+    host: &Host,
+    store: &Handle,
+    timeline: &Timeline,
+    map: &Map,
+) -> Result<BTreeMap<PartitionId, Epoch>, Error> {
+    let mut written = BTreeMap::new();
+    if map.partition_count() == 0 {
+        return Ok(written);
+    }
+    let mut note = |id, epoch: Epoch| {
+        let (last, epoch): (&mut Epoch, _) =
+            (written.entry(id).or_default(), epoch.min(timeline.last));
+        // What was born in a skipped epoch is a copy from a history that an earlier rebuild admitted.
+        if epoch > *last && timeline.skip_over(epoch).is_none() {
+            *last = epoch;
+        }
+    };
+    let floors = FloorNotes::new(host.node.clone(), store.clone()).settled(map).await?;
+    floors.floors.into_iter().for_each(|(piece, floor)| note(whole_of(map, piece), floor));
+    let mut next = Some(Key::new());
+    while let Some(start) = next {
+        let page = store.scan_readable(start, None, PAGE_ENTRIES).await?;
+        for (key, stat) in &page.entries {
+            key::partition(map, key).inspect(|&id| note(id, Epoch(stat.version.born_in())));
+        }
+        next = page.next;
+    }
+    Ok(written)
+}
