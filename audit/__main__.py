@@ -1,4 +1,4 @@
-"""An audit of Cairn's promises from outside: see docs/audit.md.
+"""An audit of Cairn's promises from outside: see docs/testing.md.
 
     python3 audit target/debug/cairn [--short]
 

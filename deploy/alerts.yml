@@ -1,5 +1,5 @@
 # Prometheus rules, for a job called cairn that scrapes every node's admin port.
-# The quoted headings are in docs/operation.md.
+# The quoted headings are in docs/runbooks.md.
 groups:
   - name: cairn
     rules:

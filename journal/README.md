@@ -71,11 +71,13 @@ that passed all its tests could still lose data.
 | [Ready, and who is who](ready-and-who-is-who.md) | A node is ready when its own probes find quorums. A name moves to a new address only with the disks that go with it. |
 | [The layers of a node](the-layers-of-a-node.md) | The coordinator, the replicas and upkeep each own their state, above a small shared node. |
 | [The console](the-console.md) | Objects are shown through short-lived signed links, and never as pages. |
+| [A manual](a-manual.md) | The docs went from 50,600 words to half of that. [The protocol's corner cases](corner-cases-of-the-protocol.md) and [what the checks allow](what-the-checks-allow.md) moved here. |
+| [A Debian package](a-debian-package.md) | A template unit that is named after its node and never formats. Examples for nginx and HAProxy. |
 
 ## Speed and scale
 
 Only the first three entries were measured with the present rules for safety, or with a drive's real mechanics. In the others, every hard disk is the older, flat model.
-[docs/targets.md](../docs/targets.md) has the figures side by side.
+[docs/targets.md](../docs/targets.md) has the present figures, and [The figures up to 0.1.0](figures-up-to-0.1.0.md) the earlier ones, side by side.
 
 | Entry | Outcome |
 |---|---|

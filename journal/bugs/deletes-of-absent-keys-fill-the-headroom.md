@@ -7,7 +7,7 @@ that it lacked, so none got its vote back: 38 of 40 gets and deletes gave 503. N
 
 **Cause.** A client's tombstone was admitted up to the same limit as a round's. So were the claims of conditional deletes, aborts and completions, which add an entry however little they free.
 
-**Fix.** Where a member is nearly full, the coordinator asks for room for these too, and [they stop short of what rounds may use](../../docs/replication.md#full-disks). A delete goes on as soon as one member
+**Fix.** Where a member is nearly full, the coordinator asks for room for these too, and [they stop short of what rounds may use](../../docs/overload.md#full-disks). A delete goes on as soon as one member
 says that it has the object. Members still take every tombstone that they are sent, since one that has missed an object cannot tell it from an absent key. So that the answers are not out of date,
 a coordinator has no more than 512 KiB of tombstones under way for each 512 MiB of a disk. A member also checks its room for a put or a new upload that has neither body nor metadata.
 

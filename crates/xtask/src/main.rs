@@ -3,6 +3,7 @@
 mod audit;
 mod bench;
 mod compare;
+mod deb;
 mod store;
 
 use std::process::Command;
@@ -32,6 +33,8 @@ enum Task {
     Soak(Soak),
     /// Checks every promise from outside, with a harness that shares no code with Cairn.
     Audit(audit::Audit),
+    /// Builds the Debian package, in target/debian.
+    Deb(deb::Deb),
 }
 
 #[derive(Parser)]
@@ -61,6 +64,7 @@ fn main() -> Result<()> {
         Task::Compare(compare) => compare.run(),
         Task::Soak(options) => debian::install().and_then(|()| soak(options)),
         Task::Audit(audit) => audit.run(),
+        Task::Deb(deb) => deb.run(),
     }
 }
 

@@ -1,5 +1,5 @@
-//! Entries of `docs/operation.md`, carried out as written. The others are in `disks`, `etcd` and
-//! `membership`, and among the fault tests.
+//! Steps of `docs/operation.md` and `docs/runbooks.md`, carried out as written. The others are in
+//! `disks`, `etcd` and `membership`, and among the fault tests.
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
@@ -45,6 +45,22 @@ pub fn restart_in_turn(cluster: &mut Cluster, load: &Load, bucket: &str) {
         done.store(true, SeqCst);
     });
     restarted.unwrap();
+}
+
+#[test]
+fn a_new_cluster_that_is_started_as_the_systemd_unit_does_serves_once_its_disks_are_added() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up(&etcd, 3);
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    (0..3).for_each(|node| cluster.wait_until_started(node));
+    for name in ["n1", "n2", "n3"] {
+        cluster.admin(&["add", name, "--yes"]).unwrap();
+    }
+    cluster.admin(&["wait"]).unwrap();
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    s3.put("first", b"bytes").unwrap();
+    assert_eq!(cluster.s3(2, "photos").get("first"), Ok(Some(b"bytes".into())));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! No bytes on a disk may make the store panic, hang or allocate without bound.
 //!
 //! `cargo test` gives each target a few thousand random inputs. For longer searches, see
-//! `docs/testing-the-store.md`.
+//! `docs/testing.md`.
 
 mod forge;
 mod rig;

@@ -83,7 +83,7 @@ pub struct Bench {
     #[arg(long, value_name = "BINARY")]
     build: Option<PathBuf>,
     /// Another store to measure for the targets that are ratios, as `cargo xtask compare` takes it
-    /// [default: the figures in the README].
+    /// [default: figures that were recorded earlier].
     #[arg(long = "peer", value_name = "STORE")]
     peers: Vec<String>,
     /// Holds the disks while a scenario runs, and then `results.md` and each run's JSON report.

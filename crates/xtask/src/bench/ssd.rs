@@ -24,7 +24,7 @@ struct Workload {
     tenth_cache: &'static str,
     /// What fills a disk of 4 GiB to 85%.
     full_objects: u32,
-    /// Operations a second, and a core-second, of the best other store in the README.
+    /// Operations a second, and a core-second, of the best other store, as recorded earlier.
     recorded_best: (f64, f64),
 }
 

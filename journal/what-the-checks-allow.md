@@ -1,29 +1,11 @@
-# Simulation
+# What the checks inject and allow, at 0.1.0
 
-`cairn-sim` runs the code that ships in a world that one number decides. `store` is one disk (see [store.md](store.md)); this page is
-about `cluster`.
+[docs/testing.md](../docs/testing.md) says how to run the checks. This entry keeps the manual's longer account of them, as it stood at 0.1.0 (commit d2576b7): the faults,
+each excuse that an oracle grants, and what is not explored.
 
-    cargo run --release --bin cairn-sim -- cluster --seconds 600     # fresh seeds, on all cores
-    cargo run --release --bin cairn-sim -- forks --seconds 600       # the same, with a restored registry in every run
-    cargo run --release --bin cairn-sim -- restores --seconds 600    # all machines but one go back with the registry, and that one is away
-    cargo run --release --bin cairn-sim -- swarm --seconds 600       # a few kinds of fault in each run, thick and aimed
-    cargo run --release --bin cairn-sim -- healing --seconds 600     # a fault that stays, which the cluster must heal around
-    cargo run --release --bin cairn-sim -- cluster --seed 7392       # replays one, and prints each step
+## The cluster's simulator
 
-`--runs`, `--first-seed`, `--threads` and `--max-violations` shape a campaign. It ends with how often each rare path was taken, how many
-runs needed each [excuse](#what-is-excused), each seed that failed, and a line such as `8000 runs, 24908 crashes, 0 violations`. A panic is a violation too. A seed means the same run
-only on the same commit. A seed that fails is also printed at once, on the standard error. A run fails if it takes 100 million steps, the oracle's included, and
-one that lasts longer than `--run-timeout` (ten minutes) is reported as hung.
-
-## What is real
-
-The map, the follower, the controller, rounds, replicas, coordinators, the encoding of messages, the store, and the registry's rules.
-Clocks, tasks, wires and drives are simulated (`crates/sim/src/cluster/machinery`). Not run at all: the S3 frontend, TLS and sockets,
-etcd's client, and real files. Those have [tests on real processes](fault-tests.md).
-
-Tasks run on one thread and are interrupted only where they wait, so a race between two threads inside one poll is not found here.
-
-## One run
+### One run
 
 1. **Layout.** 3 to 6 nodes of one or two small drives. Timeouts, caches, disk speeds, the number of partitions and how unfairly tasks
    are scheduled are all drawn. One run in ten begins as the nodes first start, and the rest once the cluster is whole. In half of
@@ -55,14 +37,14 @@ peers, while another crashes or is drained. The cluster must become whole while 
 In seven runs of ten, one drive at a time has its contents harmed, and the next only once the cluster is whole. The other runs harm several at once.
 The checks are the same in both. No node is turned back with its memory, since tasks cannot be copied: it is turned back with its drives and its folder, and restarted.
 
-## What is checked
+### What is checked
 
 Each drive keeps every state that was ever durable on it. To learn what it held at some moment, the oracle opens a fresh store on those bytes alone (an *autopsy*).
 So the checks go by what was on the drives, and not by which faults were set off.
 
 | Invariant | How | In `oracle/` |
 |---|---|---|
-| Answers are linearizable (P2, P3) | The history goes to the [checker](verify.md). A listing counts as a get of each key that it covers. Every history is decided. | `history.rs` |
+| Answers are linearizable (P2, P3) | The history goes to the checker. A listing counts as a get of each key that it covers. Every history is decided. | `history.rs` |
 | A failed write undoes nothing | In the same check: one that was answered with an error never takes effect over a later, acknowledged one, and a refused one never does at all. | `history.rs` |
 | No wrong byte is returned (P4) | Each byte, the metadata and the ETag follow from the value's number. | (`client.rs`) |
 | Tags are their object's, and fresh | No read misses tags that were acknowledged or read before it began, and tags that failed undo no later ones. | `tags.rs` |
@@ -75,10 +57,10 @@ So the checks go by what was on the drives, and not by which faults were set off
 
 Rot can hide from an autopsy what a store that is still running did flush. The checks of answers and of last copies then read that store's index from a twin of the drive, which gets the same writes and no fault. A campaign counts the acknowledgements that could not be checked.
 
-## What is excused
+### What is excused
 
 A history is first checked as it is. Only if that fails does `limits.rs` ask, for each write, from which moment one of the
-[three limits](promises.md#where-a-wrong-answer-is-possible) applied to that very write. From then on it need not have happened. No answer is excused by what came after it, and each read must itself have been possible. A write binds again once it is read while every quorum has it.
+three limits applied to that very write. From then on it need not have happened. No answer is excused by what came after it, and each read must itself have been possible. A write binds again once it is read while every quorum has it.
 
 | Limit | What must be true of the drives |
 |---|---|
@@ -97,42 +79,71 @@ An error that outlasts the faults leaves the run stuck, unless the simulated ope
 
 The operator also rebuilds a lost registry, replaces drives that cannot be read, declares the disks of dead nodes lost, and adds machines where there are too few. If healing has long waited for a disk that keeps a copy which no disk can read, and an autopsy bears that out, it does what `status` says.
 
-## Scenes
+## The store
 
-`crates/sim/tests/cluster` directs the same world by hand: hold back this commit, wipe that disk, let it go. Each scene runs on 24
-seeds and ends with the finale. To see one, set `CAIRN_TRACE_SEED=3` and pass `--nocapture`.
+### What the oracle lets pass
 
-| File | Shows |
+Wrong bytes are never allowed. Each outcome below is allowed only if the oracle has itself seen its cause.
+A campaign prints how many runs needed each (`sim/src/store/allowance.rs`).
+
+| Outcome | Only if |
 |---|---|
-| `counterexamples.rs` | Each way in which an earlier draft of the protocol went wrong. Most also run with a rule left out, and must then fail. |
-| `excuses.rs` | The oracle itself: each excuse is granted where its limit applies, and withheld just short of it. |
-| `planted_faults.rs` | The same: a wrong answer or an erasure is planted beside an excuse, and must be caught. |
-| `last_copies.rs`, `old_copies.rs`, `roll_backs.rs` | Nothing is erased that may be the last copy, and an old disk undoes nothing. |
-| `rules.rs` | The same, for the rules that no counterexample needs. |
-| `restored.rs` | What matters only when a restored registry is written to. |
-| `registry_runs.rs` | The registry goes down together with nodes, and may have been restored with them. |
-| `commands.rs` | Two operators race. |
-| `rebuild.rs` | A disk fails at 85% full and is rebuilt under writes and crashes; and with no room to rebuild. |
-| `availability.rs` | With one node faulty in any way, no request through another fails or takes a second. |
-| `growth.rs` | No request fails while 3 nodes become 12 and the partitions double twice. Listing a grouped folder asks three disks. |
-| `regressions.rs`, `late_news.rs` | Bugs that random runs and the [model](model.md) found. |
-| `seeds.rs` | Fixed seeds reach the rare paths; one seed gives one trace; random runs notice a missing rule. |
+| `Full` | What is stored, in flight or open for reading, by the oracle's own sums, passed the capacity while the request was under way. |
+| `TooLarge` | The object has too many bytes or chunks, or too much metadata. |
+| `MissingPart` | A later write to that part was sent, or the part was removed or hit by rot. |
+| A damaged object | Rot hit a block or a checksum of that very version, or four reads of it went wrong. |
+| `Unknown` | The index was hit at about the same place in both copies. After a restart each key is then asked for alone, and may be unknown only if that request itself read both hits. |
+| Acknowledged batches are gone | The first of them has rotted, or no current superblock is left, and the flush count is lower. Bad reads are never enough. |
+| The store stops | A write or a flush failed, or four reads did. |
+| An opening fails | A request failed during it, and the next opening, without faults, succeeds. |
+| The disk is lost | Under heavy rot only: a batch and its echo, or both copies of part of the index, were hit. Or two superblocks were, and the disk has no current one left. |
 
-## At full size
+Every word of an object's contents says where it came from. So the oracle traces a fault to objects
+by the bytes that should have been there, and never asks the store where anything lies.
 
-    cargo run --release --bin cairn-sim -- large --first-seed 0 --runs 4
+### Threads that share memory
 
-This founds 150 nodes of 12 disks in ten zones, stores 3,000 objects and keeps 50 clients busy. By its seed, a run then loses a disk, a
-node or a zone for good, or cuts the power of every node. The cluster must become whole again, and go through the same checks as any run.
-Disks and timeouts are the simulator's small ones, and a disk is in 4 partitions or more instead of 100.
+    cargo test --workspace --lib -- interleaving handle::
 
-## When a seed fails
+Code in which threads coordinate takes its locks from `crates/interleave` under `cfg(test)`, and
+[shuttle](https://docs.rs/shuttle) runs it under hundreds or thousands of fixed schedules. A lost
+wake-up shows as a deadlock. Shuttle does not model weak memory ordering.
 
-The trace has one line for each event, with the simulated time and the node. Leave out the messages at first (`grep -v -- '->'`), which
-leaves faults, changes to the map and clients' requests. A history that is not linearizable is printed as the few operations that
-contradict each other, with their times in microseconds.
+| Where | What is shared | Checked by |
+|---|---|---|
+| `store`: `handle.rs`, `lock.rs`, `published.rs`, `pending.rs` | The store, its flush count, and answers | The whole store, with two writers against a checkpoint, a close and a failing disk |
+| `disk`: `threads.rs`, `inbox.rs` | Queues of requests, and who wakes whom | Two submitters, and sinks that submit more. The kernel's ring has a stand-in. |
+| `cluster`: `replica/fence.rs` | Admission against a change of epoch | Two writes against a drain |
+| `cluster`: `follower/current.rs`, `upkeep/latch.rs`, `turns.rs` | A value, and those who wait for it | Updates against waiters |
+| `cluster`: `policy/budget.rs` | A count of bytes | Three requests for the last share |
+| `net`: `caller.rs` | The queue of a connection | Three calls against its task, and against a failed dial |
 
-Fix the system, add the seed to `ONCE_FAILED`, and act the bug out in `regressions.rs`: the next change will give that seed another run.
+The rest is not explored:
 
-To have a path counted, give a `tracing` event a field `path = "its-name"`. Code that is simulated must not read a real clock, draw its
-own random numbers, or iterate over a randomly seeded hash map.
+- State behind one lock that nobody waits on, such as leases and the shards of the cache.
+- Atomics that only feed estimates and metrics: those in `policy/`, `counters.rs`, the cache's hit counts.
+- Tasks that coordinate through tokio's own mutex or `Notify`, with at most an atomic that only rises: `restore/mod.rs`,
+  `Follower::refresh`, the queue of proposals, the pieces of an upload. The cluster simulator interleaves these where they await.
+- The fault layer and the `hdd` profile, which serve only tests and benchmarks.
+
+## The audit
+
+### How a record is judged
+
+| | What must hold | In |
+|---|---|---|
+| Bytes | Every read brings exactly the bytes, length and metadata of one put of its key. | `judge.py` |
+| Order | The history of each key has an order that one object would give. Gets, heads, listings, tags and conditions that fail are all reads. | `linearize.py` |
+| Failed writes | One that got an error may take effect late, but never after a write that began later and was acknowledged. One that got no answer may take effect at any time. One that was refused, with 412 and 409 too, never does. | `linearize.py` |
+| Uploads | An upload takes effect once however often it is completed, always with the ETag of its parts, and never if an abort of it succeeded. | `judge.py` |
+| Last copies | After an operator has accepted a loss, every object that any disk still held is there. Where that is not known beforehand, `cairn check-disk` says what the disks hold. | `last_copies.py` |
+| Service | When the faults are lifted the cluster becomes whole within four minutes, and serves every key through every node. No read is silent for a minute. | `scenarios.py` |
+
+The judge has one excuse, which is the second of the three limits: a read that asks for "possibly stale", or of a key
+whose last write an operator has given up, may bring an older value. The scenarios keep clear of the other two limits.
+
+### Can it say no?
+
+Every run shows that in three ways. It compares its search with brute force on 20,000 made-up histories. It tampers with each clean record, in up
+to sixteen ways, and must catch every lie. And one scenario goes beyond the first limit on purpose, by turning back every machine and the
+registry together: if the judge finds no wrong answer there, the audit prints `MISSED` and fails.
