@@ -51,9 +51,11 @@ pub(crate) async fn read(
     let own = read_at(store, key, |it| is_same_value(key, it, value), offset).await?;
     let (None, Some(owner)) = (&own, key::owner_of_scraps(key)) else { return Ok(own) };
     let shares_block = |it: Stat| {
-        offset.is_some() && key::is_object(&owner) && (is_heir(value, it) || is_heir(it, value))
+        offset.is_some()
+            && key::is_written_by_claims(&owner)
+            && (is_heir(value, it) || is_heir(it, value))
     };
-    for kind in [Kind::Object, Kind::Salvage].into_iter().filter(|_| key::is_object(&owner)) {
+    for kind in [Kind::Object, Kind::Salvage].into_iter().filter(|_| key::is_salvaged(&owner)) {
         let is_wanted = |it: Stat| shares_block(it) && it.size_bytes() == value.size_bytes();
         let found = read_at(store, &key::as_kind(key, kind), is_wanted, offset).await?;
         if found.is_some() {
@@ -155,7 +157,7 @@ pub(crate) fn rest_of_block(piece: &Piece, offset: u64) -> Option<Bytes> {
 /// Whether pieces of the two may be put together. A dispute changes no byte, nor does whoever finishes
 /// an object's conditional write again. Two such writes on one value differ in their attributes.
 pub(crate) fn is_same_value(key: &Key, one: Stat, other: Stat) -> bool {
-    let is_of_object = key::owner_of_scraps(key).is_some_and(|it| key::is_object(&it));
+    let is_of_object = key::owner_of_scraps(key).is_some_and(|it| key::is_written_by_claims(&it));
     is_scrap_of(one, other)
         && one.size_bytes() == other.size_bytes()
         && (is_of_object || one.version.born_in() == other.version.born_in())

@@ -229,7 +229,7 @@ impl Coordinator {
                     slot.served(self.node.now());
                     let shows_object = access == Access::Read
                         && finding.holding.is_some_and(|stat| stat.object.is_some());
-                    match attempts.closed.filter(|_| shows_object && key::is_object(key)) {
+                    match attempts.closed.filter(|_| shows_object && key::keeps_its_bucket(key)) {
                         // A put that had failed may have spread since the bucket was seen empty.
                         Some((id, closing)) => Box::pin(self.reopen_bucket(id, closing)).await?,
                         None => return Ok(finding),

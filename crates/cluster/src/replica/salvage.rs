@@ -74,7 +74,7 @@ impl Replica {
         let is_useless = stat.is_lost()
             || self.damage.withholds(key, &stat)
             || (stat.is_damaged() && version.is_same_write(lost));
-        if !key::is_object(key) || is_useless || version >= lost {
+        if !key::is_salvaged(key) || is_useless || version >= lost {
             return Ok(());
         }
         let (store, salvage) = (&self.store, key::as_kind(key, Kind::Salvage));

@@ -36,7 +36,7 @@ struct Table {
 
 impl UnfinishedWrites {
     pub(super) fn begin(&self, key: &[u8], version: Version, route: &Route) {
-        if !key::is_object(key) {
+        if !key::has_tracked_writes(key) {
             return;
         }
         let mut table = self.0.lock();
