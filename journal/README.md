@@ -122,3 +122,4 @@ Only the first three entries were measured with the present rules for safety, or
 | [Faults on real processes](faults-on-real-processes.md) | Each test has its own network namespace, and keys that the load cannot repair by overwriting. |
 | [Faults on separate machines](faults-on-separate-machines.md) | 32 million operations on 150 machines were linearizable through a power cut, a lost machine and a network partition. |
 | [Why the rebuild tests seemed to hang](why-the-rebuild-tests-seemed-to-hang.md) | The oracle read a disk's whole past for each entry, and the tests ran 700 simulations at once. |
+| [A table of key kinds](a-table-of-key-kinds.md) | One grid says how the protocol treats each kind, and a key of an unknown kind holds its disk. |

@@ -49,7 +49,8 @@ fn a_lost_disk_with_a_key_of_an_unknown_kind_is_not_formatted() {
         let lost = stage.disk(A).id;
         stage.order(Operation::DeclareLost(vec![lost])).await?;
         sleep(ms(10_000)).await;
-        assert_eq!((trace::counted("lost-disk-redundant"), stage.disk(A).id), (0, lost));
+        assert_eq!(trace::counted("lost-disk-redundant"), 0);
+        assert!(stage.map().disks_of(A).all(|it| it.id == lost), "it has been formatted");
         assert!(is_reported());
         stage.wipe(A);
         Ok(())
