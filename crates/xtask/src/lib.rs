@@ -35,6 +35,14 @@ pub fn run(command: &mut Command) -> Result<()> {
     Ok(())
 }
 
+/// Runs each job on a thread of its own, waits for all, and returns the first error.
+pub fn side_by_side(jobs: &[&(dyn Fn() -> Result<()> + Sync)]) -> Result<()> {
+    std::thread::scope(|scope| {
+        let running: Vec<_> = jobs.iter().map(|job| scope.spawn(job)).collect();
+        running.into_iter().try_for_each(|job| job.join().expect("a job does not panic"))
+    })
+}
+
 /// A folder under `target/` that `install` has filled. It is made afresh if `version` has changed.
 fn install_once(
     name: &str,

@@ -4,18 +4,23 @@ mod audit;
 mod bench;
 mod compare;
 mod store;
+mod tests;
 
 use std::process::Command;
 
 use anyhow::Result;
 use cairn_xtask::python::Client;
-use cairn_xtask::{cargo, debian, run, sdk};
+use cairn_xtask::{cargo, debian, repository, run, sdk, side_by_side};
 use clap::Parser;
 
 /// The project's chores.
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
+    /// Runs the unit tests, and the quick scenes on one seed. It installs nothing.
+    Check,
+    /// Checks formatting, and runs clippy and ruff.
+    Lint,
     /// Installs what the tests need, and runs them all.
     Test {
         /// Passed on to `cargo test`, for instance part of a test's name.
@@ -55,6 +60,8 @@ struct Soak {
 
 fn main() -> Result<()> {
     match Task::parse() {
+        Task::Check => tests::check(),
+        Task::Lint => lint(),
         Task::Test { arguments } => test(&arguments),
         Task::Tools => install_tools(),
         Task::Bench(bench) => bench.run(),
@@ -84,17 +91,22 @@ fn install_packages() -> Result<()> {
     ])
 }
 
-fn side_by_side(jobs: &[&(dyn Fn() -> Result<()> + Sync)]) -> Result<()> {
-    std::thread::scope(|scope| {
-        let running: Vec<_> = jobs.iter().map(|job| scope.spawn(job)).collect();
-        running.into_iter().try_for_each(|job| job.join().expect("a job does not panic"))
-    })
-}
-
 fn test(arguments: &[String]) -> Result<()> {
     let test = |option| run(cargo().args(["test", "--workspace", option]).args(arguments));
     side_by_side(&[&install_tools, &|| test("--no-run")])?;
-    test("--no-fail-fast")
+    if arguments.is_empty() { tests::all() } else { test("--no-fail-fast") }
+}
+
+fn lint() -> Result<()> {
+    run(cargo().args(["fmt", "--all", "--check"]))?;
+    debian::install()?;
+    let ruff = Client::Ruff.programs()?.join("ruff");
+    run(Command::new(ruff).args(["check", "--no-cache"]).current_dir(repository()))?;
+    // In a folder of its own, so that it need not wait for another build.
+    run(cargo()
+        .args(["clippy", "--workspace", "--all-targets", "--target-dir"])
+        .arg(store::target().join("clippy"))
+        .args(["--", "-D", "warnings"]))
 }
 
 fn soak(Soak { duration, seed, etcd, hdd }: Soak) -> Result<()> {
