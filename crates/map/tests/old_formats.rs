@@ -10,6 +10,8 @@ use cairn_map::{Change, Map, Undecodable};
 
 /// From commit 13e223f.
 const FORMAT_7: &[u8] = include_bytes!("format_7.bin");
+/// From commit d2576b7. For each kind of change, it has a step for every field that was seen to change.
+const FORMAT_9: &[u8] = include_bytes!("format_9.bin");
 
 fn steps(mut rest: &[u8]) -> impl Iterator<Item = [&[u8]; 3]> {
     let mut next = move || {
@@ -38,6 +40,11 @@ fn replay(file: &[u8]) -> usize {
 #[test]
 fn a_delta_of_format_7_leads_from_one_old_map_to_the_next() {
     assert!(replay(FORMAT_7) > 25);
+}
+
+#[test]
+fn a_delta_of_format_9_leads_from_one_old_map_to_the_next() {
+    assert_eq!(replay(FORMAT_9), 44, "that release had so many kinds of change");
 }
 
 #[test]

@@ -45,7 +45,8 @@ impl Cluster {
         let mut unpack = Command::new("tar");
         unpack.arg("--no-same-owner").arg("-xzf").arg(archive).current_dir(cluster.folder());
         succeeded(unpack.output().unwrap()).unwrap();
-        cluster.start_dev(&[]);
+        // Its open uploads must not count as abandoned, however old the archive gets.
+        cluster.start_dev(&["--set", "cluster.upload_lifetime=20years"]);
         cluster.wait_until_whole();
         cluster
     }

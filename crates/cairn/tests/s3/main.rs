@@ -81,6 +81,15 @@ fn a_cluster_that_the_release_before_wrote_is_served_whole() {
 }
 
 #[test]
+fn a_cluster_that_d2576b7_wrote_is_served_whole_whether_it_was_stopped_or_killed() {
+    for ending in ["stopped", "killed"] {
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+        let archive = format!("{folder}/upgrade_d2576b7.{ending}.tar.gz");
+        run("upgrade_d2576b7.After", &Cluster::dev_from(archive.as_ref()));
+    }
+}
+
+#[test]
 fn objects_can_be_tagged() {
     run("tags", &cluster(&[]));
 }

@@ -52,6 +52,8 @@ class Before(unittest.TestCase):
 
 
 class After(BucketTest):
+    buckets = ("photos",)
+
     def setUp(self):
         self.bucket = "photos"
 
@@ -62,7 +64,7 @@ class After(BucketTest):
         tagged = ["tagged at once", "tagged later", "tagged and copied"]
         self.assertEqual(self.keys(), sorted([*SMALL, *tagged, "untagged", "large", "conditional"]))
         for s3 in map(client_without_retries, ENDPOINTS):
-            self.assertEqual([bucket["Name"] for bucket in s3.list_buckets()["Buckets"]], ["photos"])
+            self.assertEqual([bucket["Name"] for bucket in s3.list_buckets()["Buckets"]], list(self.buckets))
             self.assertEqual(s3.get_bucket_cors(Bucket="photos")["CORSRules"], CORS)
             for key, body in (SMALL | {"large": LARGE, "conditional": b"once"}).items():
                 self.assertTrue(s3.get_object(**at(key))["Body"].read() == body, key)
