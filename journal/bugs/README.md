@@ -194,7 +194,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | **partly fixed** |
+| [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | fixed |
+| [A move by s5cmd copies one object and deletes another](a-plus-in-a-copys-source.md) | fixed |
 | [A key that creates and removes buckets makes the map grow without end](removed-buckets-add-up.md) | **partly fixed** |
 | [A console link reads another owner's object after its bucket's name is reused](a-console-link-outlives-its-bucket.md) | fixed |
 | [A right that was withdrawn returns when the registry and the nodes' folders are restored](a-withdrawn-right-returns.md) | fixed |

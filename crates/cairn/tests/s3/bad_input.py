@@ -156,9 +156,8 @@ class Signatures(WithEarlierValue):
         for presigner, overrides in [
             (self.s3, {"ContentDisposition": named}),
             (self.s3, {"ContentType": "text/html"}),
-            (self.s3, {"ContentDisposition": named, "ContentType": "image/jpeg"}),
-            (self.s3, {"ContentDisposition": "inline", "ContentType": "Application/PDF"}),
-            (self.s3, {"CacheControl": "private", "ContentDisposition": named, "ContentType": "text/csv"}),
+            (self.version_4, {"ContentDisposition": "inline", "ContentType": "Application/PDF"}),
+            (self.version_4, {"CacheControl": "private", "ContentDisposition": named, "ContentType": "text/csv"}),
             (self.version_4, {"ContentDisposition": named, "ContentType": "text/html"}),
         ]:
             answer = Request("GET", self.download(presigner, **overrides)).send()

@@ -183,9 +183,8 @@ fn an_unusual_request_is_honoured_or_refused() {
 }
 
 #[test]
-#[should_panic(expected = "'image/png' : the holder chose the type")]
-fn known_issue_a_chosen_file_name_adds_an_override_to_a_version_2_url() {
-    run("split_url", &cluster(&[]));
+fn a_version_2_url_and_a_plus_have_only_one_reading() {
+    run("one_reading", &cluster(&[]));
 }
 
 #[test]

@@ -40,7 +40,7 @@ fn is_harmless(name: &HeaderName, value: &str) -> bool {
 }
 
 /// Whether no browser runs content of this lower-case type as a page or a script, or guesses its type.
-pub fn is_inert(content_type: &str) -> bool {
+fn is_inert(content_type: &str) -> bool {
     let essence = content_type.split(';').next().unwrap_or_default().trim();
     let Some((kind, subtype)) = essence.split_once('/') else { return false };
     let is_token = |byte: u8| byte.is_ascii_alphanumeric() || b"+-._*".contains(&byte);
