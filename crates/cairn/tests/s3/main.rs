@@ -81,6 +81,15 @@ fn a_cluster_that_the_release_before_wrote_is_served_whole() {
 }
 
 #[test]
+fn a_cluster_that_d2576b7_wrote_is_served_whole_whether_it_was_stopped_or_killed() {
+    for ending in ["stopped", "killed"] {
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+        let archive = format!("{folder}/upgrade_d2576b7.{ending}.tar.gz");
+        run("upgrade_d2576b7.After", &Cluster::dev_from(archive.as_ref()));
+    }
+}
+
+#[test]
 fn objects_can_be_tagged() {
     run("tags", &cluster(&[]));
 }
@@ -183,9 +192,8 @@ fn an_unusual_request_is_honoured_or_refused() {
 }
 
 #[test]
-#[should_panic(expected = "'image/png' : the holder chose the type")]
-fn known_issue_a_chosen_file_name_adds_an_override_to_a_version_2_url() {
-    run("split_url", &cluster(&[]));
+fn a_version_2_url_and_a_plus_have_only_one_reading() {
+    run("one_reading", &cluster(&[]));
 }
 
 #[test]
