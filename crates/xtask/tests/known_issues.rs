@@ -25,7 +25,10 @@ fn the_known_issues_name_exactly_the_tests_that_are_expected_to_fail() {
     }
     let page = fs::read_to_string(repository().join("docs/known-issues.md")).unwrap();
     let named = words(&page).filter(|word| word.starts_with(PREFIX)).map(String::from);
-    assert_eq!(named.collect::<BTreeSet<_>>(), tests);
+    let named = BTreeSet::from_iter(named);
+    let gone = Vec::from_iter(named.difference(&tests));
+    let unlisted = Vec::from_iter(tests.difference(&named));
+    assert!(gone.is_empty() && unlisted.is_empty(), "gone: {gone:#?}\nunlisted: {unlisted:#?}");
 }
 
 #[test]
