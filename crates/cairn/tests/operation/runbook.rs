@@ -4,7 +4,7 @@
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
-use cairn::WHOLE_PATH;
+use cairn::{READY_PATH, WHOLE_PATH};
 
 use crate::NO_FAILURES;
 use crate::disks::wait_until_in_service;
@@ -52,7 +52,7 @@ fn a_new_cluster_that_is_started_as_the_systemd_unit_does_serves_once_its_disks_
     let etcd = EtcdCluster::start();
     let mut cluster = Cluster::set_up(&etcd, 3);
     (0..3).for_each(|node| cluster.spawn(node, &[]));
-    (0..3).for_each(|node| cluster.wait_until_started(node));
+    (0..3).for_each(|node| cluster.wait_for_complaint(node, READY_PATH, "first_nodes"));
     for name in ["n1", "n2", "n3"] {
         cluster.admin(&["add", name, "--yes"]).unwrap();
     }
