@@ -53,7 +53,13 @@ pub(crate) struct Branches {
 impl Branches {
     /// For a map that is rebuilt from `copy`.
     pub fn anew(copy: &Map) -> Self {
-        let own = Branch { timeline: copy.timeline(Epoch(0), copy.epoch), written: OrdMap::new() };
+        let mut timeline = copy.timeline(Epoch(0), copy.epoch);
+        // A map has no digests from before its own rebuild, but for those that it keeps here.
+        let earlier = copy.branches.admitted.front().map(|it| &it.timeline.digests);
+        let room = (Timeline::MAX_BLOCKS as usize).saturating_sub(timeline.digests.len());
+        let earlier = earlier.into_iter().flat_map(|it| it.iter().rev().take(room));
+        timeline.digests.extend(earlier.map(|(&first, &block)| (first, block)));
+        let own = Branch { timeline, written: OrdMap::new() };
         Self {
             partition_count: copy.partition_count(),
             admitted: Vector::unit(own),

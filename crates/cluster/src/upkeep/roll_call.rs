@@ -27,7 +27,6 @@ impl Host {
             job.set_left(1);
             self.begin_to_wait_for_drives(&self.node.map());
             self.retry_disks();
-            self.retry_diverged_disks();
             let mut backoff = self.upkeep.backoff();
             while let Some(map) = Some(self.node.map()).filter(|map| is_called(map)) {
                 let except = job.wait(Blocker::Index, self.not_handed_over(&map)).await;

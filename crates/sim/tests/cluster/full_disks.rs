@@ -327,9 +327,10 @@ async fn miss_what_fits_nowhere(
     world.fill(15).await?;
     let full = world.map().disks_of(FULL).next().expect("it has one").id;
     let mut names = (0..).map(|number| format!("large-{number}"));
-    let seats = names.find_map(|it| Some(world.holders(&it)).filter(|it| it.contains(&full)));
-    let seats = seats.expect("it has seats");
-    let names = Vec::from_iter(names.filter(|it| world.holders(it) == seats).take(count));
+    let first = names.find(|it| world.holders(it).contains(&full)).expect("it has seats");
+    let partition = |name: &str| key::partition(&world.map(), &world.store_key(name));
+    let names = Vec::from_iter(names.filter(|it| partition(it) == partition(&first)).take(count));
+    let seats = world.holders(&first);
     for disk in world.map().disks().filter(|it| it.id == full || !seats.contains(&it.id)) {
         fill(world, disk.node, spare_bytes).await;
     }

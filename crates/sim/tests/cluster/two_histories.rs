@@ -399,6 +399,42 @@ fn a_lost_history_undoes_no_put_after_the_registry_went_back_with_its_memory() {
     }
 }
 
+/// The lost put changed no map, so A has nothing to object to. A conditional put sorts below it.
+#[test]
+fn a_put_that_changed_no_map_undoes_no_later_conditional_one() {
+    for (is_declared_lost, is_rebuilt) in
+        [(false, false), (true, false), (false, true), (true, true)]
+    {
+        holds_uncached(async move |stage| {
+            let (old, backup) =
+                (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+            stage.put().await?;
+            let with_memory = backup.registry.clone();
+            backup.restore(&stage);
+            stage.registry.turn_back(with_memory);
+            start(&stage, [B, C, WRITER, READER]);
+            if is_declared_lost {
+                stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+            }
+            sleep(ms(5000)).await;
+            let writer = stage.client(WRITER).hanging_up_after(ms(2000));
+            let later = writer.put_if(KEY, 300, Condition::Is(old.id)).await;
+            eprintln!("LATER {is_declared_lost} {is_rebuilt} {}", later.is_ok());
+            if is_rebuilt {
+                stage.registry.restore(State::default());
+            }
+            stage.machine(A).start();
+            if is_rebuilt {
+                rebuild(&stage, REBUILD).await?;
+            }
+            match later {
+                Ok(later) => expect_to_stay(&stage, later).await,
+                Err(_) => Ok(()),
+            }
+        });
+    }
+}
+
 /// The map of A is ratified further, so the registry is rebuilt from that, and B and C diverge.
 #[test]
 fn an_operator_can_keep_the_side_that_has_diverged() {
@@ -413,6 +449,7 @@ fn an_operator_can_keep_the_side_that_has_diverged() {
             stage.machine(A).stop().await;
             let (without, with) = (vec!["n1".into()], Vec::new());
             stage.order(Operation::RebuildRegistry { without, with }).await?;
+            [B, C].into_iter().for_each(|node| stage.restart(node));
             until("both serve", || serves(&stage, B) && serves(&stage, C)).await?;
             stage.machine(A).start();
             until("it has diverged", || diverged(&stage) == [A]).await?;

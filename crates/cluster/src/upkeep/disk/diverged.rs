@@ -102,8 +102,8 @@ impl DiskOpener<'_> {
             None => format!("{what}. Then {end}"),
             Some(DiskId(number)) => format!(
                 "{what}. Then run `cairn admin declare-lost {node} {number}`, {end}. To keep its side \
-                 instead, stop the nodes of the other, and run `cairn admin rebuild-registry` with \
-                 --without for each of them"
+                 instead, stop the nodes of the other side, run `cairn admin rebuild-registry \
+                 --without THEIR,NAMES`, and restart this node"
             ),
         }
     }

@@ -1,0 +1,130 @@
+//! Which histories a rebuilt map admits.
+
+#![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
+
+use cairn_map::registry::{self, Position};
+use cairn_map::{
+    Branch, Change, ClusterId, DiskId, Epoch, Map, NodeId, PartitionId, Refusal, Timeline, Trouble,
+};
+
+/// More epochs than a map has digests for.
+const AGES: usize = 1 << 16;
+
+#[derive(Clone)]
+struct History(Position, Map);
+
+impl History {
+    /// Three disks with four partitions.
+    fn new() -> Self {
+        let node = |id: u32| {
+            let (name, zone, address) = (id.to_string(), String::new(), String::new());
+            let disk = Change::AddDisk { node: NodeId(id), path: name.clone(), capacity_bytes: 1 };
+            [Change::PutNode { name, zone, address }, disk]
+        };
+        let place = Change::Place { seats: vec![[1, 2, 3].map(DiskId); 4] };
+        let changes = Vec::from_iter([1, 2, 3].into_iter().flat_map(node).chain([place]));
+        let empty = Self(Position::founding(7, Epoch(1)), Map::new(ClusterId(1), (2, 3)));
+        empty.follow(&Change::encode(&changes)).steps(20)
+    }
+
+    fn follow(mut self, delta: &[u8]) -> Self {
+        self.0 = self.0.after(delta);
+        assert!(self.1.follow(delta));
+        self.1.leave_trail(self.0.digest);
+        self
+    }
+
+    fn steps(self, count: usize) -> Self {
+        (0..count).fold(self, |it, _| it.follow(&Change::encode(&[])))
+    }
+
+    /// Goes on in a way of its own, with no leap.
+    fn part(&self, disk: u32) -> Self {
+        let change = Change::SetDraining { disk: DiskId(disk), draining: true };
+        self.clone().follow(&Change::encode(&[change]))
+    }
+
+    fn timeline(&self) -> Timeline {
+        self.1.timeline(Epoch(0), self.1.epoch())
+    }
+
+    /// As a disk that has just had a write of `partition` tells it to `map`.
+    fn branch(&self, map: &Map, partition: u32) -> Branch {
+        map.branch(self.timeline(), &[(PartitionId(partition), self.1.epoch())].into())
+    }
+}
+
+/// What a map that is rebuilt from `copy` says to each disk in turn.
+fn admitted<const N: usize>(copy: &History, disks: [(&History, u32); N]) -> [bool; N] {
+    let mut map = copy.1.rebuilt(Epoch(1 << 42));
+    disks.map(|(history, partition)| {
+        let (rebuilt_at, branch) = (map.rebuilt_at(), history.branch(&map, partition));
+        map.apply(&[Change::AdmitBranch { rebuilt_at, branch }]) != Err(Refusal::Diverged)
+    })
+}
+
+#[test]
+fn disks_of_one_history_are_admitted_however_far_apart_they_and_the_copy_are() {
+    let early = History::new();
+    let middle = early.clone().steps(9).follow(&registry::leap(1 << 40)).steps(3);
+    let late = middle.clone().steps(AGES);
+    for copy in [&early, &middle, &late] {
+        assert_eq!(admitted(copy, [(&early, 0), (&middle, 0), (&late, 0)]), [true; 3]);
+        assert_eq!(admitted(copy, [(&late, 0), (&early, 0), (&middle, 0)]), [true; 3]);
+    }
+}
+
+#[test]
+fn of_two_histories_that_wrote_to_one_partition_the_second_is_refused_whichever_the_copy_is() {
+    let backup = History::new();
+    let (long, short) = (backup.part(1).steps(100), backup.part(2));
+    for copy in [&backup, &long, &short, &backup.part(3)] {
+        assert_eq!(admitted(copy, [(&long, 0), (&short, 0), (&backup, 0)]), [true, false, true]);
+        assert_eq!(admitted(copy, [(&short, 0), (&long, 0), (&backup, 0)]), [true, false, true]);
+        assert_eq!(admitted(copy, [(&long, 0), (&short, 1), (&long, 1)]), [true, true, false]);
+    }
+}
+
+#[test]
+fn a_copy_that_was_itself_rebuilt_still_tells_the_histories_before_that_apart() {
+    let backup = History::new();
+    let (long, short) = (backup.part(1).steps(100), backup.part(2));
+    let map = long.1.rebuilt(Epoch(0));
+    let copy = History(Position::founding(8, map.epoch()), map).steps(5);
+    assert_eq!(admitted(&copy, [(&short, 0), (&long, 0)]), [true, false]);
+}
+
+#[test]
+fn a_leap_or_a_rebuild_tells_histories_apart_when_their_digests_are_gone() {
+    let backup = History::new();
+    let lost = backup.clone().steps(AGES);
+    let leapt = backup.clone().follow(&registry::leap(1 << 40)).steps(AGES);
+    let map = backup.1.rebuilt(Epoch(0));
+    let rebuilt = History(Position::founding(8, map.epoch()), map).steps(AGES);
+    for (first, second) in [(&lost, &leapt), (&lost, &rebuilt), (&leapt, &rebuilt)] {
+        assert_eq!(admitted(first, [(first, 0), (second, 0)]), [true, false]);
+    }
+}
+
+#[test]
+fn a_disk_sends_only_the_digests_that_the_map_lacks() {
+    let copy = History::new().steps(AGES);
+    let map = copy.1.rebuilt(Epoch(0));
+    assert!(copy.timeline().digests.len() >= Timeline::MAX_BLOCKS as usize);
+    assert_eq!(copy.branch(&map, 0).timeline.digests.len(), 1);
+    assert_eq!(copy.steps(16).branch(&map, 0).timeline.digests.len(), 3);
+}
+
+#[test]
+fn a_diverged_disk_casts_its_doubt_once_and_only_in_its_own_partitions() {
+    let (mut map, ids) = (History::new().1, [1, 3].map(PartitionId));
+    let (disk, partitions) = ((DiskId(1), Epoch(9)), ids.into_iter().collect());
+    let note = [Change::NoteDiverged { disk, partition_count: 4, partitions }];
+    map.apply(&note).unwrap();
+    assert!(map.doubted().eq(ids));
+    assert!(map.troubles().contains(&Trouble::Diverged { disk: DiskId(1), partitions: 2 }));
+
+    map.apply(&ids.map(|partition| Change::AcceptSurvivor { partition })).unwrap();
+    assert!(!map.troubles().iter().any(|it| matches!(it, Trouble::Diverged { .. })));
+    assert_eq!(map.rebuilt(Epoch(0)).apply(&note), Err(Refusal::AlreadySo));
+}
