@@ -1,0 +1,45 @@
+# Checking the proofs that some known issues cannot be fixed
+
+An earlier study of d2576b7 held that eight known wrong answers cannot be fixed, and that two more, left by earlier builds, cannot be closed.
+A model that wrote neither the proofs nor the tests read each proof against its test and its entry in [the bugs](bugs/README.md). Nothing was run.
+
+Each proof gives two runs that look alike. Three questions were put to each:
+
+1. Are the runs really the same for every machine in reach, clocks and timers included?
+2. Is it the test's run, or only one like it?
+3. Could Cairn give an error in both? That is the rule where two runs look alike, so a proof must show that an error breaks a promise, or that no request is left to fail.
+
+**All ten rows stay. Two of the proofs had a gap, which is filled below.**
+
+| Row | The run that looks the same | Why an error in both is no cure | Verdict |
+|---|---|---|---|
+| A node that joined after the backup | All machines lose power, and all return. A long cut explains any time on the clocks | No cluster would ever start by itself | Stands |
+| The registry is turned back with its memory | The nodes lose power while etcd is paused, and one stays dead | Promise S: one node away | Stands |
+| Nodes are turned back with their memory | They are paused while etcd restarts, and the others stay away | The same | Stands for a copied folder or machine. `etcdctl snapshot restore` lowers the Raft index, so that way of restoring can be told |
+| Former members are turned back with their memory | The moment of the snapshot itself, with the registry away | Promise S: the registry away | Stands |
+| A false `trust-registry` | A power cut, after which one node stays dead | The command would never work | Stands |
+| A rebuild that is not told of a node | That node never joined | No rebuild would ever end | Stands |
+| A put into a removed bucket (two tests) | The moment of the snapshot itself | Promise S | Stands, [with an addition](#the-put-into-a-removed-bucket) |
+| A hang-up that has not arrived | The client still waits, and another makes the later put | Any write may have been sent before the last one, so all would fail. A signature's date narrows that to a second plus the client's error, and does not close it | Stands. The history is linearizable |
+| A late backup's upload | The upload was aborted on the disks that were lost | It is an error in both already | Stands |
+| The date of an object that an earlier build deleted | The same object with a sound date | [See below](#the-date-that-was-never-kept) | Stands, with an addition |
+| An earlier build's image after an acceptance | An image from before it | It is an error in both already | Stands |
+
+The second and third rows are one in the study.
+
+## The put into a removed bucket
+
+The study shows that the put cannot be refused. But the tests ask for something else: that it is kept afterwards, by reviving the bucket. That can be done, and
+[once was](bugs/an-old-disk-removes-a-recovered-bucket.md#what-is-left). So the proof needs a second step.
+
+Let the put come before the removal instead, and be deleted while the disks that hold it are away (the first test), or let two of them be restored to before that delete (the second).
+The two sides do not hear each other in between, so each disk holds the same bytes as in the test's run. Here the removal was right, and acknowledged.
+When the disks return, no request is waiting that could be given an error. Cairn can only drop the object or bring the bucket back. The first loses a put in one run, and the second undoes a delete in the other.
+It brings the bucket back when every member that answers has the object, and otherwise keeps the removal. Moving that line changes which run suffers, and closes neither.
+
+## The date that was never kept
+
+The date cannot be recovered, as the study says. But the harm is a false 304, and an object can now carry a mark that turns off conditions by date. Could every new object of an upgraded cluster carry it?
+
+It would have to be every cluster of 0.1.0 too, since that release left no trace of having been upgraded. And it would be for ever: a wrong clock can give any date, so no day comes on which the unknown one has surely passed.
+Only an operator's word that the clocks were never ahead could end it, and that is the assumption on which the row rests today. So this would take `If-Modified-Since` and `If-Unmodified-Since` from all existing users, and prove nothing more. It was not built.
