@@ -12,6 +12,11 @@ use crate::Instant;
 pub(crate) const SECOND_MS: u64 = 1000;
 const SECOND: Duration = Duration::from_millis(SECOND_MS);
 
+/// The last millisecond of a second.
+pub(crate) fn closed_ms(date_s: u64) -> u64 {
+    date_s.saturating_mul(SECOND_MS).saturating_add(SECOND_MS - 1)
+}
+
 /// Whether a date that a voter has told leaves nothing of its second to the next write.
 pub(crate) fn is_closed(date_ms: u64) -> bool {
     date_ms % SECOND_MS == SECOND_MS - 1
@@ -51,7 +56,7 @@ impl FreshDates {
         seen.asked = seen.asked.max(asked);
         let is_fresh = date_s == seen.date_s && Some(asked) < seen.fresh_until;
         let closed_s = date_s.filter(|_| !is_fresh);
-        closed_s.map_or(date_ms, |it| (it * SECOND_MS).saturating_add(SECOND_MS - 1))
+        closed_s.map_or(date_ms, closed_ms)
     }
 }
 

@@ -1,13 +1,12 @@
 //! What a store is asked, and what it answers.
 
-use std::num::NonZeroU32;
 use std::ops::Range;
 
 use bytes::Bytes;
 use cairn_disk::{IoError, Priority};
 use serde::{Deserialize, Serialize};
 
-use crate::Block;
+use crate::{Attributes, Block};
 
 /// Keys are opaque, and ordered bytewise.
 pub type Key = Bytes;
@@ -65,19 +64,6 @@ impl Version {
     pub fn is_same_write(self, other: Self) -> bool {
         Self { born: other.born, ..self } == other
     }
-}
-
-/// What a listing shows of an object, beside its key and size.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Attributes {
-    /// The digest in the ETag.
-    pub etag: [u8; 16],
-    /// How many parts it was uploaded in; zero for a plain put.
-    pub parts: u16,
-    /// When it was written, in milliseconds since 1970. Never used for ordering.
-    pub modified_ms: u64,
-    /// Names the tags that are kept apart from it. Without one, its time names them.
-    pub tags_id: Option<NonZeroU32>,
 }
 
 /// What the index knows of a key.

@@ -92,9 +92,10 @@ impl Serialize for Entry {
             (Some(Object { attributes, damage: None, .. }), &[chunk])
                 if version.step_and_born.is_none()
                     && attributes.parts == 0
-                    && attributes.tags_id.is_none() =>
+                    && attributes.tags_id.is_none()
+                    && attributes.ambiguous_until_s.is_none() =>
             {
-                let Attributes { etag, modified_ms, parts: _, tags_id: _ } = *attributes;
+                let Attributes { etag, modified_ms, .. } = *attributes;
                 Stored::Plain { order: version.order, etag, modified_ms, chunk }
             }
             (Some(object), _) => Stored::Object(version, object),
@@ -112,7 +113,7 @@ impl From<Stored<Object>> for Entry {
                 (version, Some(Object { metadata: Some(metadata), ..object }))
             }
             Stored::Plain { order, etag, modified_ms, chunk } => {
-                let attributes = Attributes { etag, parts: 0, modified_ms, tags_id: None };
+                let attributes = Attributes { etag, modified_ms, ..Attributes::default() };
                 let object =
                     Object { attributes, damage: None, chunks: [chunk].into(), metadata: None };
                 (StoredVersion { order, step_and_born: None }, Some(object))

@@ -20,6 +20,7 @@ const PACKAGES: &[Package] = &[
     Package { name: "prometheus", probe: "promtool --version" },
     NFTABLES,
     IPROUTE,
+    FAKETIME,
     Package { name: "rclone", probe: "rclone version" },
     Package { name: "restic", probe: "restic version" },
     Package { name: "python3-venv", probe: "python3 -c 'import ensurepip, venv'" },
@@ -27,13 +28,11 @@ const PACKAGES: &[Package] = &[
 
 const NFTABLES: Package = Package { name: "nftables", probe: "nft --version" };
 const IPROUTE: Package = Package { name: "iproute2", probe: "ip -Version" };
+const FAKETIME: Package =
+    Package { name: "libfaketime", probe: "ls /usr/lib/*/faketime/libfaketimeMT.so.1" };
 
-const FOR_THE_AUDIT: &[Package] = &[
-    NFTABLES,
-    IPROUTE,
-    Package { name: "python3", probe: "python3 --version" },
-    Package { name: "libfaketime", probe: "ls /usr/lib/*/faketime/libfaketimeMT.so.1" },
-];
+const FOR_THE_AUDIT: &[Package] =
+    &[NFTABLES, IPROUTE, Package { name: "python3", probe: "python3 --version" }, FAKETIME];
 
 const FOR_A_VIRTUAL_MACHINE: &[Package] = &[
     Package { name: "qemu-system-x86", probe: "qemu-system-x86_64 --version" },

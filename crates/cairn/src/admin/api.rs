@@ -93,6 +93,8 @@ pub enum Command {
     },
     /// Says that the registry has only restarted, so that nodes which went down with it stop waiting
     TrustRegistry,
+    /// Has every disk forget the future dates that wrong clocks gave to objects that are now deleted
+    ForgetFutureDates,
     /// Starts verifying every byte on every disk now
     Scrub,
     /// Makes an access key, and shows its secret this once. It has no rights until granted some

@@ -241,6 +241,11 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             was, nodes may serve old values, and writes that only the absent nodes have may be lost: \
             use `rebuild-registry` then."
             .into(),
+        Command::ForgetFutureDates => "This gives up every date of a deleted object that is ahead of \
+            the clocks, so check first that they are right. If such an object is put again, a client \
+            that sends its old date gets 304 for If-Modified-Since, and passes If-Unmodified-Since, \
+            though the bytes have changed. Empty such clients' caches. No object is lost."
+            .into(),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)
         | Command::Undrain(_)

@@ -24,7 +24,7 @@ impl Coordinator {
         let mut table = DateTable::new(BEQUEST_SLOTS);
         let gather = |reply| {
             if let Reply::DeletedDates(dates) = reply {
-                table.merge(&dates, self.node.env.runtime.wall_ms());
+                table.merge(&dates, self.node.env.runtime.wall_ms() / 1000);
             }
         };
         let (bucket, name) = (bucket.id, Name::hash(&bucket.name));

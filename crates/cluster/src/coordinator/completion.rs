@@ -129,8 +129,7 @@ impl Coordinator {
                     )
                 }
             };
-            let attributes =
-                self.attributes_of_claim(etag, count, dating.date_ms(&self.node).await);
+            let attributes = self.attributes_of_claim(etag, count, dating).await;
             let write = Some(Write { version, object: Some((attributes, metadata(sizes))) });
             let body = Source::Parts(upload.clone(), versions);
             let ends = Some(Ending { upload: id, replaces: Some(replaces) });

@@ -21,11 +21,6 @@ const AGREEMENT_MS: u64 = 1000;
 /// How far ahead of the clocks a key's writes may push its date. S3 allows clocks this much skew.
 pub(crate) const MAX_LEAD_MS: u64 = 15 * 60 * 1000;
 
-/// Whether a date is further ahead than a key's writes and the skew of clocks can explain.
-pub(crate) fn is_wild(date_ms: u64, now_ms: u64) -> bool {
-    date_ms > now_ms.saturating_add(2 * MAX_LEAD_MS)
-}
-
 /// Bounds on the time at which some clocks were read, in milliseconds since 1970.
 ///
 /// They are the lower and the upper median of two or more readings. So they hold if fewer than half

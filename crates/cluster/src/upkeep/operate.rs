@@ -47,6 +47,9 @@ pub enum Operation {
     /// The registry has only restarted, and was not restored from a backup. So nodes that went down
     /// together with it need not wait for the others.
     TrustRegistry,
+    /// Has every disk forget the dates of deleted objects that are ahead of the clocks, so that it
+    /// marks no more new objects. One of those may then pass for a deleted one, by its date.
+    ForgetFutureDates,
 }
 
 impl Host {
@@ -70,7 +73,11 @@ impl Host {
             }
             Operation::AcceptSurvivor(partition) => self.accept(vec![partition]).await,
             Operation::TrustRegistry => self.trust_registry().await,
-            Operation::Scrub => self.scrub_everywhere().await,
+            Operation::Scrub => self.ask_every_node(|| Question::Scrub).await,
+            Operation::ForgetFutureDates => {
+                let last_s = self.node.time_of_day_ms().await / 1000;
+                self.ask_every_node(|| Question::ForgetDatesAfter { last_s }).await
+            }
             operation => {
                 let map = self.follower().refresh().await?;
                 let drain = match &operation {
@@ -99,9 +106,9 @@ impl Host {
         }
     }
 
-    async fn scrub_everywhere(&self) -> Result<(), OperationError> {
+    async fn ask_every_node(&self, question: impl Fn() -> Question) -> Result<(), OperationError> {
         let nodes: Vec<_> = self.node.map().node_ids().collect();
-        let answers = join_all(nodes.iter().map(|&node| self.ask_briefly(node, Question::Scrub)));
+        let answers = join_all(nodes.iter().map(|&node| self.ask_briefly(node, question())));
         let silent = nodes.iter().zip(answers.await).find(|(_, answer)| answer.is_none());
         silent.map_or(Ok(()), |(&node, _)| Err(OperationError::unanswered(&self.node.map(), node)))
     }
@@ -165,6 +172,7 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
         | Operation::AcceptSurvivor(_)
         | Operation::Scrub
         | Operation::TrustRegistry
+        | Operation::ForgetFutureDates
         | Operation::RebuildRegistry { .. } => Vec::new(),
     }
 }

@@ -1,13 +1,17 @@
 //! The conditions on a read, or on the source of a copy (RFC 9110, section 13).
 
+use std::time::UNIX_EPOCH;
+
 use cairn_store::Attributes;
-use hyper::HeaderMap;
 use hyper::header::{self, HeaderName};
+use hyper::{HeaderMap, StatusCode};
 use s3s::header::{
     X_AMZ_COPY_SOURCE_IF_MATCH, X_AMZ_COPY_SOURCE_IF_MODIFIED_SINCE,
     X_AMZ_COPY_SOURCE_IF_NONE_MATCH, X_AMZ_COPY_SOURCE_IF_UNMODIFIED_SINCE,
 };
+use s3s::{S3Error, S3Result};
 
+use crate::error::unlisted;
 use crate::text;
 
 /// The names of the four headers.
@@ -16,14 +20,17 @@ pub struct Conditions {
     unmodified_since: HeaderName,
     none_matches: HeaderName,
     modified_since: HeaderName,
+    /// Whether an object counts as modified where its date cannot tell, or `None` for an error.
+    is_modified_in_doubt: Option<bool>,
 }
 
-/// For a get or a head.
+/// For a get or a head. To send an object needlessly does no harm.
 pub static ON_READ: Conditions = Conditions {
     matches: header::IF_MATCH,
     unmodified_since: header::IF_UNMODIFIED_SINCE,
     none_matches: header::IF_NONE_MATCH,
     modified_since: header::IF_MODIFIED_SINCE,
+    is_modified_in_doubt: Some(true),
 };
 
 /// For the source of a copy.
@@ -32,6 +39,7 @@ pub static ON_SOURCE: Conditions = Conditions {
     unmodified_since: X_AMZ_COPY_SOURCE_IF_UNMODIFIED_SINCE,
     none_matches: X_AMZ_COPY_SOURCE_IF_NONE_MATCH,
     modified_since: X_AMZ_COPY_SOURCE_IF_MODIFIED_SINCE,
+    is_modified_in_doubt: None,
 };
 
 /// What the conditions say of an object.
@@ -44,23 +52,35 @@ pub enum Verdict {
 
 impl Conditions {
     /// Where a request has both an ETag and a date, the ETag decides.
-    pub fn judge(&self, headers: &HeaderMap, object: &Attributes) -> Verdict {
-        let modified = text::whole_seconds(object.modified_ms);
-        let date = |name| text::header(headers, name).and_then(text::date);
+    pub fn judge(&self, headers: &HeaderMap, object: &Attributes) -> S3Result<Verdict> {
+        let is_modified = |name, in_doubt: Option<bool>| {
+            let since = text::header(headers, name).and_then(text::date)?;
+            let since_s = since.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_secs());
+            Some(object.is_modified_since(since_s).or(in_doubt).ok_or_else(ambiguous_date))
+        };
         let is_expected = match text::header(headers, &self.matches) {
             Some(tags) => lists(tags, object, |tag| tag),
-            None => date(&self.unmodified_since).is_none_or(|since| modified <= since),
+            None => is_modified(&self.unmodified_since, None).transpose()? != Some(true),
         };
+        if !is_expected {
+            return Ok(Verdict::Failed);
+        }
         let is_known = match text::header(headers, &self.none_matches) {
             Some(tags) => lists(tags, object, |tag| tag.trim_start_matches("W/")),
-            None => date(&self.modified_since).is_some_and(|since| modified <= since),
+            None => {
+                is_modified(&self.modified_since, self.is_modified_in_doubt).transpose()?
+                    == Some(false)
+            }
         };
-        match (is_expected, is_known) {
-            (false, _) => Verdict::Failed,
-            (true, true) => Verdict::NotModified,
-            (true, false) => Verdict::Met,
-        }
+        Ok(if is_known { Verdict::NotModified } else { Verdict::Met })
     }
+}
+
+/// For a condition on a date that an earlier object of the same name may have had.
+pub fn ambiguous_date() -> S3Error {
+    let message = "an earlier object of this name may have had that date, as clocks were wrong; \
+                   send the ETag in place of the date, as in If-Match or If-None-Match";
+    unlisted(StatusCode::CONFLICT, "AmbiguousDate", message)
 }
 
 /// Whether `If-Range` lets the range stand: a client that resumes a download must not be handed

@@ -1,10 +1,15 @@
 //! Deletes, one at a time and in batches.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cairn_cluster::ObjectInfo;
 use cairn_map::Bucket;
 use futures::{StreamExt, stream};
 use s3s::dto::{DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, Error, ObjectIdentifier};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
+use super::conditions::ambiguous_date;
 use super::direct::ObjectRequest;
 use super::precondition::Precondition;
 use super::{Answer, Operations, permit};
@@ -68,12 +73,19 @@ impl Operations {
         key: &str,
         precondition: &Precondition,
     ) -> S3Result<()> {
-        let deleted = match precondition.condition() {
-            None => self.coordinator.delete(bucket, key).await.map(drop),
-            Some(condition) => {
-                Box::pin(self.coordinator.delete_if(bucket, key, &condition)).await.map(drop)
-            }
+        let Some(holds) = precondition.condition() else {
+            return self.coordinator.delete(bucket, key).await.map(drop).or_s3_error();
         };
-        deleted.or_s3_error()
+        let is_ambiguous = AtomicBool::new(false);
+        let condition = |object: Option<&ObjectInfo>| {
+            let is_met = holds(object);
+            is_ambiguous
+                .store(is_met && object.is_some_and(|it| precondition.is_ambiguous(it)), Relaxed);
+            is_met && !is_ambiguous.load(Relaxed)
+        };
+        match Box::pin(self.coordinator.delete_if(bucket, key, &condition)).await {
+            Err(_) if is_ambiguous.load(Relaxed) => Err(ambiguous_date()),
+            deleted => deleted.map(drop).or_s3_error(),
+        }
     }
 }

@@ -67,6 +67,14 @@ impl Precondition {
             && self.size_bytes.is_none_or(|demanded| demanded == i128::from(*size_bytes))
             && self.modified.is_none_or(|time| time == text::whole_seconds(attributes.modified_ms))
     }
+
+    /// Whether it would know `object` by a date that an earlier one may have had, and by no ETag.
+    pub fn is_ambiguous(&self, object: &ObjectInfo) -> bool {
+        let is_any = |etags: &String| etags.split(',').any(|etag| etag.trim() == "*");
+        object.attributes.ambiguous_until_s.is_some()
+            && self.modified.is_some()
+            && self.etags.as_ref().is_none_or(is_any)
+    }
 }
 
 /// A header that may be missing. One that cannot be read is refused, as to pass it over would make

@@ -270,7 +270,7 @@ fn describe(
     record.headers.add_to(&mut headers)?;
     override_from(uri, &mut headers)?;
 
-    match conditions::ON_READ.judge(request, attributes) {
+    match conditions::ON_READ.judge(request, attributes)? {
         Verdict::Met => {}
         Verdict::Failed => return Err(s3_error!(PreconditionFailed, "the object has changed")),
         Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),

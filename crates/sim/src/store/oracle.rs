@@ -283,7 +283,7 @@ pub fn version(number: u64) -> Version {
 }
 
 fn attributes(version: u64) -> Attributes {
-    Attributes { etag: [version as u8; 16], parts: 0, modified_ms: version, tags_id: None }
+    Attributes { etag: [version as u8; 16], modified_ms: version, ..Attributes::default() }
 }
 
 pub fn header(key: &Key, number: u64, object: &Object) -> Header {

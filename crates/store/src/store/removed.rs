@@ -23,6 +23,10 @@ impl RemovedDates {
         }
     }
 
+    pub fn forget_after(&mut self, last_ms: u64) {
+        self.by_hash.retain(|_, date_ms| *date_ms <= last_ms);
+    }
+
     /// The latest date that is remembered for `key`, or 0.
     pub fn date_ms(&self, key: &[u8]) -> u64 {
         self.by_hash.get(&xxh3_64(key)).copied().unwrap_or(0)

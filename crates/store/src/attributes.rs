@@ -1,0 +1,97 @@
+//! What the index keeps of an object, beside its version and its place.
+
+use std::num::{NonZeroU32, NonZeroU64};
+
+use serde::{Deserialize, Serialize};
+
+/// What a listing shows of an object, beside its key and size.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
+pub struct Attributes {
+    /// The digest in the ETag.
+    pub etag: [u8; 16],
+    /// How many parts it was uploaded in; zero for a plain put.
+    pub parts: u16,
+    /// When it was written, in milliseconds since 1970. Never used for ordering.
+    pub modified_ms: u64,
+    /// Names the tags that are kept apart from it. Without one, its time names them.
+    pub tags_id: Option<NonZeroU32>,
+    /// Its *date mark*: an earlier object of its name may have had any date up to this second, which
+    /// is later than its own. Only wrong clocks lead to one.
+    pub ambiguous_until_s: Option<NonZeroU64>,
+}
+
+impl Attributes {
+    /// Whether it is newer than what a client has, who sends the date `since_s`. `None` if that may
+    /// be the date of an earlier object.
+    pub fn is_modified_since(&self, since_s: u64) -> Option<bool> {
+        if self.modified_ms / 1000 > since_s {
+            return Some(true);
+        }
+        self.ambiguous_until_s.is_none_or(|until_s| since_s > until_s.get()).then_some(false)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Encoded {
+    etag: [u8; 16],
+    parts: u16,
+    modified_ms: u64,
+    extras: Extras,
+}
+
+/// The first two have the bytes of an `Option`, which is what earlier releases stored here.
+#[derive(Serialize, Deserialize)]
+enum Extras {
+    None,
+    TagsId(NonZeroU32),
+    DateMark(Option<NonZeroU32>, NonZeroU64),
+}
+
+impl From<Attributes> for Encoded {
+    fn from(attributes: Attributes) -> Self {
+        let Attributes { etag, parts, modified_ms, tags_id, ambiguous_until_s } = attributes;
+        let extras = match ambiguous_until_s {
+            None => tags_id.map_or(Extras::None, Extras::TagsId),
+            Some(until_s) => Extras::DateMark(tags_id, until_s),
+        };
+        Self { etag, parts, modified_ms, extras }
+    }
+}
+
+impl From<Encoded> for Attributes {
+    fn from(Encoded { etag, parts, modified_ms, extras }: Encoded) -> Self {
+        let (tags_id, ambiguous_until_s) = match extras {
+            Extras::None => (None, None),
+            Extras::TagsId(id) => (Some(id), None),
+            Extras::DateMark(id, until_s) => (id, Some(until_s)),
+        };
+        Self { etag, parts, modified_ms, tags_id, ambiguous_until_s }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::{decode, encode};
+
+    #[test]
+    fn without_a_date_mark_the_bytes_are_those_of_earlier_releases() {
+        for tags_id in [None, NonZeroU32::new(300)] {
+            let (etag, parts, modified_ms) = ([7; 16], 2_u16, 1_800_000_000_000_u64);
+            let plain = Attributes { etag, parts, modified_ms, tags_id, ambiguous_until_s: None };
+            assert_eq!(encode(&plain), encode(&(etag, parts, modified_ms, tags_id)));
+            let marked = Attributes { ambiguous_until_s: NonZeroU64::new(u64::MAX), ..plain };
+            assert_eq!([plain, marked].map(|it| decode(&encode(&it))), [Some(plain), Some(marked)]);
+        }
+    }
+
+    #[test]
+    fn a_date_tells_nothing_from_the_objects_second_to_its_mark() {
+        let plain = Attributes { modified_ms: 10_999, ..Attributes::default() };
+        let marked = Attributes { ambiguous_until_s: NonZeroU64::new(20), ..plain };
+        let answers = |it: Attributes| [9, 10, 20, 21].map(|since_s| it.is_modified_since(since_s));
+        assert_eq!(answers(plain), [Some(true), Some(false), Some(false), Some(false)]);
+        assert_eq!(answers(marked), [Some(true), None, None, Some(false)]);
+    }
+}
