@@ -21,6 +21,7 @@ that passed all its tests could still lose data.
 | [Removing a bucket](removing-a-bucket.md) | Its keys are dropped only once most nodes know of the removal, and a read that finds an object reopens it. |
 | [Object tags](object-tags.md) | Tags are a key of their own for each version of an object. **Later** they came to be [found by an id](conditions-in-s3.md#tags), and not by the object's time. |
 | [Whose clock](whose-clock.md) | An upload's age goes by the median of several nodes' clocks. |
+| [A bound on dates marks an object](a-bound-on-dates-marks-an-object.md) | Where a date cannot tell two objects apart, the answer is withheld and the date stays true. |
 
 ## Healing, and the map
 
@@ -122,3 +123,4 @@ Only the first three entries were measured with the present rules for safety, or
 | [Faults on real processes](faults-on-real-processes.md) | Each test has its own network namespace, and keys that the load cannot repair by overwriting. |
 | [Faults on separate machines](faults-on-separate-machines.md) | 32 million operations on 150 machines were linearizable through a power cut, a lost machine and a network partition. |
 | [Why the rebuild tests seemed to hang](why-the-rebuild-tests-seemed-to-hang.md) | The oracle read a disk's whole past for each entry, and the tests ran 700 simulations at once. |
+| [A table of key kinds](a-table-of-key-kinds.md) | One grid says how the protocol treats each kind, and a key of an unknown kind holds its disk. |
