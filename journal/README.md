@@ -21,6 +21,7 @@ that passed all its tests could still lose data.
 | [Removing a bucket](removing-a-bucket.md) | Its keys are dropped only once most nodes know of the removal, and a read that finds an object reopens it. |
 | [Object tags](object-tags.md) | Tags are a key of their own for each version of an object. **Later** they came to be [found by an id](conditions-in-s3.md#tags), and not by the object's time. |
 | [Whose clock](whose-clock.md) | An upload's age goes by the median of several nodes' clocks. |
+| [A bound on dates marks an object](a-bound-on-dates-marks-an-object.md) | Where a date cannot tell two objects apart, the answer is withheld and the date stays true. |
 
 ## Healing, and the map
 

@@ -19,7 +19,7 @@ Each disk keeps the 2,048 latest dates of deleted objects by name, durably, and 
 - A date goes into the log before its tombstone. No clock decides whether it is kept, as the clock may be the wrong one.
 - A disk that joins a partition, or was rolled back, takes on the dates of its sources before its round counts. One that has only the tombstone takes the date from a peer that has missed the delete.
 - Before a bucket is removed, its dates are read from a quorum of every partition and written to a quorum of every partition (`coordinator/bequest.rs`). The latest 512 go by name, and the rest as a bound for that bucket's name.
-- A bound moves a date by 15 minutes at most. A date over 30 minutes ahead is *wild*: it never becomes a bound, and wild dates keep only half of a table.
+- A bound moves no date. It [marks](../a-bound-on-dates-marks-an-object.md) the new object, and a condition on a date up to the mark gets the whole object or an error.
 - A key that is written many times a second is held 15 minutes ahead. Only a date that writes have pushed is [held](a-busy-key-runs-ahead-of-the-clocks.md). Two writes then share a date only within one second, as with right clocks.
 
 A conditional put reserves its claim and not its key, so a voter answers for a claim with the date of the claim's key.
@@ -34,19 +34,21 @@ A conditional put reserves its claim and not its key, so a voter answers for a c
 
 ## What is left
 
-Each has a `known_issue_` test in `clocks.rs`. All take an object that is dated ahead of the clocks, so half of the clocks that a write hears must have been wrong. That is one clock if only two nodes are up.
+An object that an earlier release deleted is followed by an earlier date, if wrong clocks had dated it ahead. That release kept the date nowhere: it leaves the same tombstone whatever the date was. Only marking every new object for ever would cover it.
+`known_issue_an_object_that_an_earlier_release_deleted_is_followed_by_an_earlier_one` shows it.
 
-| What happens | Why it stays |
-|---|---|
-| An object that an earlier release deleted is followed by an earlier date. | That release kept the date nowhere: it leaves the same tombstone whatever the date was. Only dating every new object ahead would cover it. |
-| If a disk has deleted over 2,048 objects whose dates are still ahead, its new objects are dated ahead too, by 15 minutes at most. So are those of a bucket that is made again, if the old one had over 512. | Clocks can go back at any time, so any date may come to matter. To be exact, a disk would have to keep one for every name that it has ever deleted. With less, a forgotten name gets either a date that may be too late or one that may be too early, and only the second gives 304 for new bytes. |
-| In that case, or with half as many wild dates, a forgotten date that is over 15 minutes ahead is followed by an earlier one. | The same. To follow it would date every new object on that disk as far ahead, which may be years. |
-| In that case, a forgotten date is shared if it is crowded out and its name is put again, both in the second in which the clocks reach it. | The same. The bound has only just risen, as it does when sound dates are deleted by the thousand. Never to share a bound's second would make every new object on such a disk wait. |
+## What the second fix left
 
-The second and third cannot both be mended in bounded room. Let *n* names be put and deleted while all clocks agree, each with one of two dates, and then let the clocks go back.
+It dated a new object after the bound, by 15 minutes at most, and dropped a bound over 30 minutes ahead. Once a disk had deleted over 2,048 objects that were dated ahead, three things went wrong. [The mark](../a-bound-on-dates-marks-an-object.md) has closed them all.
+
+1. Its new objects were dated ahead too.
+2. A forgotten date over 15 minutes ahead was followed by an earlier one.
+3. A forgotten date was shared if it was crowded out and its name put again, both in the second in which the clocks reached it.
+
+No choice of date mends both of the first two in bounded room. Let *n* names be put and deleted while all clocks agree, each with one of two dates, and then let the clocks go back.
 Until that moment nothing tells this from a sound history, so a disk must treat it like one. A disk that keeps fewer than *n* bits is then in the same state after two histories in which some name had different dates.
 The next object of that name gets the same date in both, so it is either too early for one or needlessly ahead for the other. Room that grows with every name ever deleted would mend both, but then deleting would no longer free a disk.
-The first is the same with no bits kept.
+That was taken for a proof that they had to stay. It overlooked that a condition may be answered with an error.
 
 These were weighed, and not built:
 
@@ -62,7 +64,7 @@ But [a paused write was dated ahead](a-paused-write-is-dated-in-the-future.md), 
 
 ## Test
 
-All are in `clocks.rs`. The first case is `an_object_is_dated_after_one_that_was_deleted`. These four showed what the first fix left:
+Those of the mark are in the two `date_marks.rs`, and the rest in `clocks.rs`. The first case is `an_object_is_dated_after_one_that_was_deleted`. These four showed what the first fix left:
 
 - `after_a_restart_a_deleted_date_in_the_future_passes_to_no_other_key`
 - `a_deleted_object_dated_over_15_minutes_ahead_is_followed_by_a_later_one`
@@ -79,5 +81,3 @@ None of this was timed.
 - A disk takes about 250 KB more memory, and 130 KB of room. One of under 32 MiB keeps fewer dates. The disk format is the same: the dates are tombstones under local keys.
 - A disk that joins a partition reads up to 50 KB more from each source. Removing a bucket reads as much from every disk, has each scan the bucket once more, and writes up to 513 records to each. It gets 503 if that takes over 5 s.
 - A delete no longer ends a wrong date. A name stays ahead until the clocks catch up.
-- A disk whose clock falls 30 minutes behind takes sound dates for wild ones, and may drop them.
-- Load can keep a bound ahead once it is: over 2,048 deletes a second on one disk, of objects that are under a second old.
