@@ -73,6 +73,7 @@ that passed all its tests could still lose data.
 | [The layers of a node](the-layers-of-a-node.md) | The coordinator, the replicas and upkeep each own their state, above a small shared node. |
 | [The console](the-console.md) | Objects are shown through short-lived signed links, and never as pages. |
 | [A manual](a-manual.md) | The docs went from 50,600 words to half of that. [The protocol's corner cases](corner-cases-of-the-protocol.md) and [what the checks allow](what-the-checks-allow.md) moved here. |
+| [Copying a cluster across](copying-a-cluster-across.md) | Data of 8f6f3dc is copied over S3 by a script, as rclone lost tags, checksums and some keys. |
 | [A Debian package](a-debian-package.md) | A template unit that is named after its node and never formats. Examples for nginx and HAProxy. |
 
 ## Speed and scale

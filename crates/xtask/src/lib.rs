@@ -4,6 +4,7 @@
 //! ask for its tools too, and never has to be skipped.
 
 pub mod debian;
+pub mod old_build;
 pub mod python;
 pub mod sdk;
 

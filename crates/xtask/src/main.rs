@@ -11,7 +11,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use cairn_xtask::python::Client;
-use cairn_xtask::{cargo, debian, repository, run, sdk, side_by_side};
+use cairn_xtask::{cargo, debian, old_build, repository, run, sdk, side_by_side};
 use clap::Parser;
 
 /// The project's chores.
@@ -76,7 +76,8 @@ fn main() -> Result<()> {
 }
 
 fn install_tools() -> Result<()> {
-    side_by_side(&[&|| sdk::s3s_e2e().map(drop), &install_packages])
+    let build_old_cairn = || old_build::cairn(old_build::UNOPENABLE).map(drop);
+    side_by_side(&[&|| sdk::s3s_e2e().map(drop), &build_old_cairn, &install_packages])
 }
 
 fn install_packages() -> Result<()> {

@@ -21,6 +21,8 @@ pub struct Cluster {
     /// Its `cluster.json`.
     pub manifest: Manifest,
     dev: Option<Process>,
+    /// The binary that runs `dev`.
+    program: PathBuf,
     /// The nodes that were not started by `dev`.
     own: BTreeMap<usize, Process>,
     folder: TempDir,
@@ -31,7 +33,13 @@ impl Cluster {
     /// Runs `cairn dev` with `options` on a fresh folder and free ports, until it is whole.
     /// Disks are of 256 MiB unless `options` say otherwise.
     pub fn dev(options: &[&str]) -> Self {
+        Self::dev_of(cairn().get_program().as_ref(), options)
+    }
+
+    /// The same, with another build of Cairn.
+    pub fn dev_of(program: &Path, options: &[&str]) -> Self {
         let mut cluster = Self::empty();
+        cluster.program = program.into();
         let small = ["--disk-size", "256MiB"];
         let size = if options.contains(&small[0]) { &[][..] } else { &small };
         cluster.start_dev(&[options, size].concat());
@@ -79,6 +87,7 @@ impl Cluster {
         Self {
             manifest: Manifest::default(),
             dev: None,
+            program: cairn().get_program().into(),
             own: BTreeMap::new(),
             folder,
             ports: Ports::claim(),
@@ -133,7 +142,7 @@ impl Cluster {
 
     /// `cairn dev` on this cluster's folder and ports.
     pub fn dev_command(&self) -> Command {
-        let mut command = cairn();
+        let mut command = Command::new(&self.program);
         command
             .arg("dev")
             .arg("--dir")

@@ -12,7 +12,7 @@ use std::process::Command;
 
 use cairn::{AdminClient, Manifest};
 use cairn_xtask::python::Client;
-use cairn_xtask::{debian, sdk};
+use cairn_xtask::{debian, old_build, sdk};
 use harness::{Cluster, cairn, succeeded};
 
 /// Small, so that it cannot hide the growth that some tests measure.
@@ -88,6 +88,12 @@ fn a_cluster_that_d2576b7_wrote_is_served_whole_whether_it_was_stopped_or_killed
         let archive = format!("{folder}/upgrade_d2576b7.{ending}.tar.gz");
         run("upgrade_d2576b7.After", &Cluster::dev_from(archive.as_ref()));
     }
+}
+
+#[test]
+fn a_running_cluster_of_8f6f3dc_is_copied_across_as_the_manual_says() {
+    let old = Cluster::dev_of(&old_build::cairn(old_build::UNOPENABLE).unwrap(), &[]);
+    run_with("copy_across", &cluster(&[]), &[("CAIRN_OLD_CLUSTER", old.manifest_path().into())]);
 }
 
 #[test]
