@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{NodeId, Presence};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
@@ -16,6 +15,8 @@ use crate::{Error, Node};
 
 /// How many clocks are asked, this node's included.
 const CLOCKS: usize = 5;
+/// How many nodes in service are tried in place of those that fail, and then how many others.
+const MAX_TRIES: usize = 16;
 /// Once most of them are this close, the rest are not waited for.
 const AGREEMENT_MS: u64 = 1000;
 /// How far ahead of the clocks a key's writes may push its date. S3 allows clocks this much skew.
@@ -57,7 +58,8 @@ impl Node {
     /// Reads the clocks of a few nodes. It fails if no other node answers.
     pub async fn cluster_time(self: &Arc<Self>) -> Result<ClusterTime, Error> {
         let read = |peer| self.call(peer, Request::Clock);
-        let mut peers = self.timekeepers().into_iter().map(read);
+        let mut peers =
+            self.peers().sample(MAX_TRIES, self.env.runtime.random()).into_iter().map(read);
         let mut calls: FuturesUnordered<_> = peers.by_ref().take(CLOCKS - 1).collect();
         let majority = calls.len().div_ceil(2) + 1;
         let mut readings = vec![self.env.runtime.wall_ms()];
@@ -83,15 +85,5 @@ impl Node {
     /// The later of those, or this node's own clock if it is alone.
     pub(crate) async fn time_of_day_ms(self: &Arc<Self>) -> u64 {
         self.cluster_time().await.map_or_else(|_| self.env.runtime.wall_ms(), |it| it.latest_ms)
-    }
-
-    /// The other nodes from a random one on, with those that have a disk in service first.
-    fn timekeepers(&self) -> Vec<NodeId> {
-        let map = self.map();
-        let mut peers: Vec<_> = map.node_ids().filter(|&id| id != self.id).collect();
-        let first = self.env.runtime.random() as usize % peers.len().max(1);
-        peers.rotate_left(first);
-        peers.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));
-        peers
     }
 }

@@ -3,12 +3,19 @@
 //! The registry's word is not enough to deny that a bucket exists, since it may have been restored
 //! from before the bucket was created. A change to the catalog is answered only when the disks of
 //! most nodes have it, and any two majorities share a node.
+//!
+//! A round of calls costs as much as the cluster is large. So requests only wait for one, and the
+//! rate of rounds does not depend on the rate of requests.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+
+use futures::FutureExt;
 
 use super::ratify::canvass;
 use crate::RestoreGuard;
 use crate::message::{Answer, Question, Refusal, Reply, Request};
+use crate::single_flight::SingleFlight;
 
 impl RestoreGuard {
     /// Whether this node's map may have a key, a right or a bucket back. A running node
@@ -20,6 +27,33 @@ impl RestoreGuard {
     /// Takes from most nodes the recent changes that this node lacks. Confirming the catalog fetches
     /// them only up to the last change of shape, and a bucket's first CORS rules are none.
     pub(crate) async fn learn_from_most_nodes(&self) -> Result<(), Refusal> {
+        self.await_round(&self.delta_rounds, Self::ask_for_deltas).await
+    }
+
+    /// Done when most nodes have flushed this node's catalog to their disks, and this node's map has
+    /// all that they and their disks knew.
+    pub(crate) async fn confirm_catalog(&self) -> Result<(), Refusal> {
+        self.await_round(&self.catalog_rounds, Self::ask_to_sync_catalogs).await
+    }
+
+    /// Done when a `round` that began after this call has found a majority.
+    async fn await_round<F: Future<Output = bool> + Send + 'static>(
+        &self,
+        rounds: &SingleFlight<bool>,
+        round: fn(Arc<Self>) -> F,
+    ) -> Result<(), Refusal> {
+        let (guard, node) = (self.this.upgrade().expect("it is borrowed"), &self.node);
+        let (runtime, limit) = (node.env.runtime.clone(), node.config.quorum_timeout);
+        let timed = move || {
+            let (runtime, round) = (runtime.clone(), round(guard.clone()));
+            async move { runtime.within(limit, round).await == Some(true) }.boxed()
+        };
+        let period = node.broadcast_period();
+        let carried = node.env.runtime.within(limit + period, rounds.run(period, timed)).await;
+        (carried.flatten() == Some(true)).then_some(()).ok_or(Refusal::Unreachable)
+    }
+
+    async fn ask_for_deltas(self: Arc<Self>) -> bool {
         let (node, (head, map)) = (&self.node, self.node.follower.head());
         let tells = |id| async move {
             let answer = node.call(id, Request::Deltas(head)).await;
@@ -29,33 +63,20 @@ impl RestoreGuard {
             }
             true
         };
-        let told = node.env.runtime.within(node.config.quorum_timeout, canvass(&map, tells)).await;
-        (told == Some(true)).then_some(()).ok_or(Refusal::Unreachable)
+        canvass(&map, tells).await
     }
 
-    /// Done when most nodes have flushed this node's catalog to their disks, and this node's map has
-    /// all that they and their disks knew. Callers share one round of calls.
-    pub(crate) async fn confirm_catalog(&self) -> Result<(), Refusal> {
-        let (node, asked_at, limit) =
-            (&self.node, self.node.now(), self.node.config.quorum_timeout);
-        let confirm = async {
-            let mut confirmed_at = self.catalog_confirmed_at.lock().await;
-            if *confirmed_at <= asked_at {
-                let (began_at, map) = (node.now(), node.map());
-                let under = map.landmark(map.epoch());
-                let agrees = |id| async move {
-                    let question = Question::SyncCatalog { under };
-                    let answer = node.ask_within(limit, id, question).await;
-                    let Some(Answer::Shape(shape)) = answer else { return false };
-                    node.catch_up(shape.epoch).await && node.peek_map().has_passed(shape)
-                };
-                canvass(&map, agrees).await.then_some(())?;
-                *confirmed_at = began_at;
-                self.has_confirmed_catalog.store(true, SeqCst);
-            }
-            Some(())
+    async fn ask_to_sync_catalogs(self: Arc<Self>) -> bool {
+        let (node, map) = (&self.node, self.node.map());
+        let under = map.landmark(map.epoch());
+        let agrees = |id| async move {
+            let question = Question::SyncCatalog { under };
+            let answer = node.ask_within(node.config.quorum_timeout, id, question).await;
+            let Some(Answer::Shape(shape)) = answer else { return false };
+            node.catch_up(shape.epoch).await && node.peek_map().has_passed(shape)
         };
-        let confirmed = node.env.runtime.within(limit, confirm).await;
-        confirmed.flatten().ok_or(Refusal::Unreachable)
+        let carried = canvass(&map, agrees).await;
+        self.has_confirmed_catalog.fetch_or(carried, SeqCst);
+        carried
     }
 }

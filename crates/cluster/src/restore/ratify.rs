@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{Change, Map, NodeId, Presence};
+use cairn_map::{Change, Map, NodeId, Presence, VoterRole};
 use futures::{FutureExt, StreamExt};
 
 use crate::message::Request;
@@ -65,7 +65,9 @@ pub(super) async fn canvass<F: Future<Output = bool>>(
     let ask = |id| ask(id).map(move |agrees| agrees.then_some(id));
     let mut answers = futures::stream::iter(nodes).map(ask).buffer_unordered(NODES_AT_ONCE);
     let mut agreed = BTreeSet::new();
-    while !map.is_majority(|node| agreed.contains(&node)) {
+    // Judging a majority takes a pass over all nodes, which is not worth making for fewer.
+    let fewest = map.nodes().filter(|it| it.voter_role != VoterRole::WrittenOff).count() / 2;
+    while agreed.len() < fewest || !map.is_majority(|node| agreed.contains(&node)) {
         let Some(answer) = answers.next().await else { return false };
         agreed.extend(answer);
     }

@@ -1,13 +1,22 @@
 //! A node's part in confirming the catalog.
 
+use std::pin::pin;
 use std::sync::Arc;
 
-use cairn_map::{Disk, Epoch, Landmark, Map, REPLICAS};
-use futures::future::try_join_all;
+use cairn_map::{Disk, DiskId, Epoch, Landmark, Map, REPLICAS, Rule};
+use futures::future::{select, try_join_all};
 
 use super::Host;
 use super::disk::Slot;
 use super::host::Phase;
+
+/// Those of a node's disks that vote in some partition. Finding them may take a pass over all their
+/// partitions, so it is done once for each map, however many nodes ask.
+#[derive(Default)]
+pub(super) struct Voters {
+    epoch: Epoch,
+    disks: Vec<DiskId>,
+}
 
 impl Host {
     /// Brings this node's disks and its map level, from `under` on, and gives the map's shape.
@@ -27,26 +36,33 @@ impl Host {
 
     async fn until_witness(&self) -> Arc<Map> {
         loop {
-            let map = self.node.map();
+            let (attached, map) = (self.server.attached.notified(), self.node.map());
             if self.is_witness(&map) {
                 return map;
             }
-            self.sleep(self.upkeep.retry_after).await;
+            select(pin!(attached), pin!(self.follower().after(map.epoch()))).await;
         }
     }
 
     /// Whether what this node does not know counts for anything. Disks that are lost, closed or yet
     /// to get their votes back know too little, so a node with such disks needs one that votes.
     fn is_witness(&self, map: &Map) -> bool {
-        let serves = |disk: &Disk| self.replica(disk.id).is_some();
-        let votes = |disk: &Disk| {
-            let members = disk.partitions.iter().filter_map(|id| map.members(id));
-            let mut seated = members.flat_map(|it| it.disks.into_iter().take(REPLICAS));
-            seated.any(|member| member.disk == disk.id && member.votes)
-        };
+        let mut voters = self.voters.lock();
+        if voters.epoch != map.epoch() {
+            tracing::trace!(path = "voters-sought");
+            let disks = map.disks_of(self.id()).filter(|disk| votes(map, disk));
+            *voters = Voters { epoch: map.epoch(), disks: disks.map(|it| it.id).collect() };
+        }
+        let serves = |disk| self.replica(disk).is_some();
         let is_sound =
-            |disk: &Disk| disk.opened_at == Epoch(0) || (serves(disk) && disk.unsynced.is_empty());
-        map.disks_of(self.id()).any(|disk| serves(disk) && votes(disk))
-            || map.disks_of(self.id()).all(is_sound)
+            |it: &Disk| it.opened_at == Epoch(0) || (serves(it.id) && it.unsynced.is_empty());
+        voters.disks.iter().any(|&disk| serves(disk)) || map.disks_of(self.id()).all(is_sound)
     }
+}
+
+fn votes(map: &Map, disk: &Disk) -> bool {
+    let may_vote = |&id: &_| !disk.unsynced.contains(id) || !map.obeys(Rule::UnsyncedDoNotVote);
+    let members = disk.partitions.iter().filter(may_vote).filter_map(|id| map.members(id));
+    let mut seated = members.flat_map(|it| it.disks.into_iter().take(REPLICAS));
+    seated.any(|member| member.disk == disk.id && member.votes)
 }
