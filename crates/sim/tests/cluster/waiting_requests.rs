@@ -1,8 +1,9 @@
 //! Requests that wait or are refused must not cost work that grows with the cluster.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use cairn_cluster::{Coordinator, Error, Host, ListQuery};
@@ -222,14 +223,18 @@ fn listings_that_cannot_succeed_ask_one_partition_and_not_every_disk() {
         let list = || world.client(A).list(ListQuery { limit: 10, ..ListQuery::default() });
         assert_eq!(list().await.err(), Some(Error::Unavailable));
 
-        let asked = Arc::new(parking_lot::Mutex::new(std::collections::BTreeSet::<NodeId>::new()));
+        let asked = Arc::new(Mutex::new(BTreeSet::<NodeId>::new()));
         let noted = asked.clone();
         let _watch = world.network.hold(move |it: &Message| {
-            noted.lock().extend((it.from == A && (it.text)().starts_with("Scan")).then_some(it.to));
+            noted
+                .lock()
+                .expect("no panic")
+                .extend((it.from == A && (it.text)().starts_with("Scan")).then_some(it.to));
             false
         });
         assert!(join_all((0..20).map(|_| list())).await.iter().all(Result::is_err));
-        assert!(asked.lock().len() <= 3, "{:?} were asked", asked.lock());
+        let asked = asked.lock().expect("no panic").clone();
+        assert!(asked.len() <= 3, "{asked:?} were asked");
 
         world.machine(down).start();
         world.machine(also_down).start();
