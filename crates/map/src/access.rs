@@ -24,7 +24,7 @@ pub struct AccessKey {
 impl AccessKey {
     /// What it has been granted on `bucket`, by name or with all the others.
     pub fn right_on(&self, bucket: &Bucket) -> Option<Right> {
-        self.all_buckets.max(bucket.access.grants.get(&self.id).copied())
+        self.all_buckets.max(bucket.grants.get(&self.id).copied())
     }
 }
 
@@ -37,7 +37,7 @@ impl fmt::Debug for AccessKey {
 impl Bucket {
     /// Whether the holder of `key`, or of none, has `right`.
     pub fn allows(&self, key: Option<&AccessKey>, right: Right) -> bool {
-        (right == Right::Read && self.access.public_read)
+        (right == Right::Read && self.settings.public_read)
             || key.is_some_and(|key| key.right_on(self) >= Some(right))
     }
 }
@@ -68,13 +68,17 @@ pub enum Privilege {
     Cors(BucketId),
     /// All on a bucket that has come back after its removal. To remove it again is to withdraw that.
     Recovered(BucketId),
+    /// A bucket's tags. Every change withdraws the old ones.
+    Tags(BucketId),
 }
 
 impl Privilege {
     /// The bucket whose removal makes its count needless, if any.
     pub(crate) fn bucket(&self) -> Option<BucketId> {
         match *self {
-            Self::Bucket(_, id) | Self::PublicRead(id) | Self::Cors(id) => Some(id),
+            Self::Bucket(_, id) | Self::PublicRead(id) | Self::Cors(id) | Self::Tags(id) => {
+                Some(id)
+            }
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,
         }
     }

@@ -150,8 +150,9 @@ impl Map {
     /// That may leave the building, and may be older than a change of rights.
     pub fn without_access(&self) -> Self {
         let private = |bucket: &Bucket| {
-            let (access, cors) = Default::default();
-            (bucket.id, Arc::new(Bucket { access, cors, ..bucket.clone() }))
+            let mut bucket = bucket.clone();
+            bucket.withdraw_privileges();
+            (bucket.id, Arc::new(bucket))
         };
         let buckets = self.buckets().map(|it| private(it)).collect();
         // A rebuild takes the copy that is ratified furthest, which should be a whole one if it can.

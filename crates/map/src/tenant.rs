@@ -1,13 +1,12 @@
 //! Buckets.
 
-use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Epoch};
+use crate::{BucketId, Epoch, Settings};
 
 /// A namespace for objects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,10 +34,10 @@ pub struct Bucket {
     /// Whether it was removed, and has come back with an old map. Disks may have dropped its
     /// tombstones, so it is read only by those who take "possibly stale".
     pub in_doubt: bool,
-    /// Who may use it.
-    pub access: BucketAccess,
-    /// Its rules for browsers, as the front door encodes them. Empty if it has none.
-    pub cors: Bytes,
+    /// What each access key may do with it, by the key's id. A later bucket of its name inherits nothing.
+    pub grants: BTreeMap<String, Right>,
+    /// What its owners have set.
+    pub settings: Settings,
 }
 
 impl Bucket {
@@ -50,7 +49,7 @@ impl Bucket {
         grouping_depth: u8,
         created_at: Epoch,
     ) -> Self {
-        let (opened_at, (closing, in_doubt, access, cors)) = (created_at, Default::default());
+        let (opened_at, (closing, in_doubt, grants, settings)) = (created_at, Default::default());
         Self {
             id,
             name,
@@ -60,9 +59,20 @@ impl Bucket {
             grouping_depth,
             closing,
             in_doubt,
-            access,
-            cors,
+            grants,
+            settings,
         }
+    }
+
+    /// Takes every right on it, and turns off each setting that a restore does not keep.
+    pub(crate) fn withdraw_privileges(&mut self) {
+        self.grants.clear();
+        self.settings.withdraw();
+    }
+
+    /// For a bucket that is being created.
+    pub(crate) fn give(&mut self, BucketAccess { public_read, grants }: BucketAccess) {
+        (self.settings.public_read, self.grants) = (public_read, grants);
     }
 }
 
@@ -97,13 +107,10 @@ impl FromStr for Right {
     }
 }
 
-/// Who may use one bucket. It goes with the bucket, so a later one of that name inherits nothing.
+/// Who may use a bucket from its creation on.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketAccess {
-    /// Whether anybody may read it, even without a key.
-    ///
-    /// Off by default, as it shows the bucket to everybody. Turn it on to publish objects without
-    /// signing URLs. No gain was measured. See `journal/who-may-do-what.md`.
+    /// See [`Settings::public_read`].
     pub public_read: bool,
     /// By the key's id.
     pub grants: BTreeMap<String, Right>,

@@ -69,7 +69,7 @@ impl Rules {
     pub async fn of(coordinator: &Arc<Coordinator>, bucket: &str) -> S3Result<Self> {
         let find = |map: &Map| Ok::<_, Infallible>(map.bucket_named(bucket).cloned());
         let Ok(bucket) = coordinator.look_up(find).await.or_s3_error()?;
-        Ok(bucket.and_then(|bucket| Self::decode(&bucket.cors).ok()).unwrap_or_default())
+        Ok(bucket.and_then(|bucket| Self::decode(&bucket.settings.cors).ok()).unwrap_or_default())
     }
 
     /// What to add to the answer to an ordinary request.

@@ -1,4 +1,4 @@
-//! An object's tags, and S3's rules for them.
+//! The tags of an object or a bucket, and S3's rules for them.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::text::encode_component;
 
-const MAX_TAGS: usize = 10;
+/// Who has them, and how many at most.
+type Limit = (&'static str, usize);
+const OBJECT: Limit = ("an object", 10);
+const BUCKET: Limit = ("a bucket", 50);
 
 /// S3 counts them in UTF-16.
 const MAX_KEY_UNITS: usize = 128;
@@ -30,16 +33,32 @@ impl Tags {
         }
         Self::new(
             values.iter().flat_map(|value| form_urlencoded::parse(value.as_bytes()).into_owned()),
+            OBJECT,
         )
     }
 
     /// Those that came in XML.
     pub fn from_set(set: Vec<Tag>) -> S3Result<Self> {
-        let pairs: Option<Vec<_>> = set.into_iter().map(|tag| tag.key.zip(tag.value)).collect();
-        Self::new(pairs.ok_or_else(|| s3_error!(MalformedXML, "a tag needs a Key and a Value"))?)
+        Self::from_xml(set, OBJECT)
     }
 
-    fn new(pairs: impl IntoIterator<Item = (String, String)>) -> S3Result<Self> {
+    /// The same for a bucket, which may have more.
+    pub fn of_a_bucket(set: Vec<Tag>) -> S3Result<Self> {
+        Self::from_xml(set, BUCKET)
+    }
+
+    fn from_xml(set: Vec<Tag>, limit: Limit) -> S3Result<Self> {
+        let pairs: Option<Vec<_>> = set.into_iter().map(|tag| tag.key.zip(tag.value)).collect();
+        Self::new(
+            pairs.ok_or_else(|| s3_error!(MalformedXML, "a tag needs a Key and a Value"))?,
+            limit,
+        )
+    }
+
+    fn new(
+        pairs: impl IntoIterator<Item = (String, String)>,
+        (holder, most): Limit,
+    ) -> S3Result<Self> {
         let mut tags = BTreeMap::new();
         for (key, value) in pairs {
             if key.is_empty() || key.starts_with("aws:") || !is_allowed(&key, MAX_KEY_UNITS) {
@@ -55,8 +74,8 @@ impl Tags {
                 ));
             } else if tags.insert(key, value).is_some() {
                 return Err(s3_error!(InvalidTag, "two tags have the same key"));
-            } else if tags.len() > MAX_TAGS {
-                return Err(s3_error!(InvalidTag, "an object has at most {MAX_TAGS} tags"));
+            } else if tags.len() > most {
+                return Err(s3_error!(InvalidTag, "{holder} has at most {most} tags"));
             }
         }
         Ok(Self(tags))

@@ -30,7 +30,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     // A drained disk cannot be forgotten until it has handed over.
     let drained = map.disks().filter(|disk| disk.draining && disk.presence == Presence::Up);
     let to_hand_over: usize = drained.map(|disk| disk.leftover.len()).sum();
-    let public = map.buckets().filter(|bucket| bucket.access.public_read);
+    let public = map.buckets().filter(|bucket| bucket.settings.public_read);
     Ok(Status {
         to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
@@ -85,7 +85,7 @@ fn key_statuses(map: &Map) -> Vec<KeyStatus> {
     };
     let mut keys: BTreeMap<_, _> = map.access_keys().map(|key| (&key.id, status(key))).collect();
     for bucket in map.buckets() {
-        for (id, &right) in &bucket.access.grants {
+        for (id, &right) in &bucket.grants {
             if let Some(key) = keys.get_mut(id) {
                 key.rights.insert(bucket.name.clone(), right);
             }

@@ -95,6 +95,11 @@ fn objects_can_be_tagged() {
 }
 
 #[test]
+fn a_bucket_has_tags() {
+    run("bucket_tags", &cluster(&[]));
+}
+
+#[test]
 fn a_page_of_another_site_can_use_a_bucket_and_upload_from_a_form() {
     run("browsers", &cluster(&[]));
 }

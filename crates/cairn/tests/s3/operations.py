@@ -36,6 +36,7 @@ class Scene:
             s3.create_bucket(Bucket=name, ACL=acl)
         s3.put_object(**self.object, Body=b"confidential", Tagging="from=put")
         s3.put_bucket_cors(**self.bucket, **cors("https://*.example"))
+        s3.put_bucket_tagging(**self.bucket, Tagging={"TagSet": [{"Key": "of", "Value": "bucket"}]})
         upload_id = s3.create_multipart_upload(**self.object)["UploadId"]
         self.upload = self.object | {"UploadId": upload_id}
         self.part = self.upload | {"PartNumber": 1}
@@ -49,6 +50,7 @@ class Scene:
             s3.list_buckets(),
             s3.get_bucket_acl(**self.bucket),
             s3.get_bucket_cors(**self.bucket),
+            s3.get_bucket_tagging(**self.bucket),
             s3.list_objects_v2(**self.bucket),
             s3.get_object_tagging(**self.object),
             s3.list_multipart_uploads(**self.bucket),
@@ -67,6 +69,9 @@ OPERATIONS = {
     "GetBucketCors": (OWNER, lambda it: it.bucket),
     "PutBucketCors": (OWNER, lambda it: it.bucket | cors("*")),
     "DeleteBucketCors": (OWNER, lambda it: it.bucket),
+    "GetBucketTagging": (OWNER, lambda it: it.bucket),
+    "PutBucketTagging": (OWNER, lambda it: it.bucket | TAGS),
+    "DeleteBucketTagging": (OWNER, lambda it: it.bucket),
     "GetBucketVersioning": (READ, lambda it: it.bucket),
     "HeadBucket": (READ, lambda it: it.bucket),
     "GetBucketLocation": (READ, lambda it: it.bucket),

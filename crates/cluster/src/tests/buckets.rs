@@ -1,3 +1,4 @@
+use cairn_map::Setting;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -132,7 +133,8 @@ async fn a_disks_change_does_not_wait_behind_a_clients_that_keeps_losing() {
     let stage = Stage::new().await;
     stage.world.longest_delta_bytes.store(32 << 10, Relaxed);
     let (client, bucket) = (stage.client.clone(), stage.bucket.id);
-    let long = tokio::spawn(async move { client.set_cors(bucket, body(1, 60_000)).await });
+    let long =
+        tokio::spawn(async move { client.configure(bucket, Setting::Cors(body(1, 60_000))).await });
     sleep(Duration::from_secs(1)).await;
     let behind = Change::MarkBehind { disk: DiskId(3), partition: cairn_map::PartitionId(0) };
     timeout(Duration::from_secs(60), stage.client.node.propose(behind)).await.unwrap().unwrap();
@@ -143,7 +145,8 @@ async fn a_disks_change_does_not_wait_behind_a_clients_that_keeps_losing() {
 async fn long_changes_of_clients_do_not_pile_up_in_one_delta() {
     let stage = Stage::new().await;
     stage.world.longest_delta_bytes.store(100_000, Relaxed);
-    let changes = (0..8).map(|seed| stage.client.set_cors(stage.bucket.id, body(seed, 60_000)));
+    let changes = (0..8)
+        .map(|seed| stage.client.configure(stage.bucket.id, Setting::Cors(body(seed, 60_000))));
     timeout(Duration::from_secs(60), try_join_all(changes)).await.unwrap().unwrap();
 }
 
@@ -176,20 +179,20 @@ async fn a_call_that_is_not_polled_does_not_keep_the_map_from_being_saved() {
 #[tokio::test(start_paused = true)]
 async fn without_the_registry_a_current_map_takes_most_nodes_and_has_a_buckets_first_cors_rules() {
     let stage = Stage::new().await;
-    stage.nodes[0].set_cors(stage.bucket.id, "rules".into()).await.unwrap();
+    stage.nodes[0].configure(stage.bucket.id, Setting::Cors("rules".into())).await.unwrap();
     stage.announce().await;
     stage.world.registry_down.store(true, Relaxed);
     stage.down(&[1, 2, 3]);
     assert_eq!(stage.client.current_map().await.err(), Some(Error::Unavailable));
     stage.down(&[1]);
     let map = stage.client.current_map().await.unwrap();
-    assert_eq!(map.bucket(stage.bucket.id).unwrap().cors, "rules");
+    assert_eq!(map.bucket(stage.bucket.id).unwrap().settings.cors, "rules");
 }
 
 #[tokio::test(start_paused = true)]
 async fn without_the_registry_a_node_that_lags_by_more_than_its_peers_keep_has_no_current_map() {
     let stage = Stage::new().await;
-    stage.nodes[0].set_cors(stage.bucket.id, "rules".into()).await.unwrap();
+    stage.nodes[0].configure(stage.bucket.id, Setting::Cors("rules".into())).await.unwrap();
     let key = crate::key::object(&stage.bucket, "k").unwrap();
     for _ in 0..300 {
         let route = stage.nodes[0].node.route(&key).unwrap();
@@ -198,7 +201,7 @@ async fn without_the_registry_a_node_that_lags_by_more_than_its_peers_keep_has_n
     stage.world.registry_down.store(true, Relaxed);
     let cors = async || {
         let map = stage.client.current_map().await?;
-        Ok(map.bucket(stage.bucket.id).unwrap().cors.clone())
+        Ok(map.bucket(stage.bucket.id).unwrap().settings.cors.clone())
     };
     assert_eq!(cors().await, Err(Error::Unavailable));
     stage.world.registry_down.store(false, Relaxed);

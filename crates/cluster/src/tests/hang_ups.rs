@@ -1,5 +1,6 @@
 //! Writes whose senders leave while they are under way.
 
+use cairn_map::Setting;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -109,12 +110,12 @@ async fn a_change_of_a_bucket_is_not_tried_again_once_its_sender_has_left() {
     let (id, abandoned) = (stage.bucket.id, Bytes::from(vec![1; 1000]));
     stage.world.longest_delta_bytes.store(abandoned.len(), Relaxed);
     let later = async {
-        stage.nodes[0].set_cors(id, "later".into()).await.unwrap();
+        stage.nodes[0].configure(id, Setting::Cors("later".into())).await.unwrap();
         stage.world.longest_delta_bytes.store(usize::MAX, Relaxed);
     };
-    assert!(abandon(10, stage.client.set_cors(id, abandoned), later).await);
+    assert!(abandon(10, stage.client.configure(id, Setting::Cors(abandoned)), later).await);
     let map = stage.client.node.refresh().await.unwrap();
-    assert_eq!(map.bucket(id).unwrap().cors, "later");
+    assert_eq!(map.bucket(id).unwrap().settings.cors, "later");
 }
 
 #[tokio::test(start_paused = true)]

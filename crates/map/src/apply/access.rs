@@ -3,11 +3,9 @@
 use std::mem::replace;
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::Applied;
 use crate::compat::Format;
-use crate::{BucketAccess, BucketId, Grant, Map, Privilege, Refusal};
+use crate::{Bucket, BucketId, Grant, Map, Privilege, Refusal};
 
 impl Map {
     pub(super) fn grant(&mut self, id: &str, grant: Grant) -> Applied {
@@ -23,7 +21,7 @@ impl Map {
                 (Privilege::Creation(id.into()), !allowed)
             }
             Grant::Bucket(bucket, right) => {
-                let grants = &mut self.access_to(bucket)?.grants;
+                let grants = &mut self.bucket_mut(bucket)?.grants;
                 let old = match right {
                     Some(right) => grants.insert(id.into(), right),
                     None => grants.remove(id),
@@ -33,23 +31,6 @@ impl Map {
         };
         if is_withdrawn {
             self.count_withdrawal(privilege);
-        }
-        Ok(())
-    }
-
-    pub(super) fn set_public_read(&mut self, id: BucketId, public_read: bool) -> Applied {
-        self.access_to(id)?.public_read = public_read;
-        if !public_read {
-            self.count_withdrawal(Privilege::PublicRead(id));
-        }
-        Ok(())
-    }
-
-    pub(super) fn set_cors(&mut self, id: BucketId, cors: &Bytes) -> Applied {
-        let bucket = self.buckets.get_mut(&id).ok_or(Refusal::NoSuchBucket)?;
-        let old = replace(&mut Arc::make_mut(bucket).cors, cors.clone());
-        if cors.is_empty() || !(old.is_empty() || old == cors) {
-            self.count_withdrawal(Privilege::Cors(id));
         }
         Ok(())
     }
@@ -76,13 +57,10 @@ impl Map {
             Privilege::Bucket(ref id, bucket) => self.grant(id, Grant::Bucket(bucket, None)),
             Privilege::AllBuckets(ref id) => self.grant(id, Grant::AllBuckets(None)),
             Privilege::Creation(ref id) => self.grant(id, Grant::Creation(false)),
-            Privilege::PublicRead(bucket) => self.set_public_read(bucket, false),
-            Privilege::Cors(bucket) => self.set_cors(bucket, &Bytes::new()),
-            Privilege::Recovered(bucket) => self.buckets.get_mut(&bucket).map_or(Ok(()), |it| {
-                let bucket = Arc::make_mut(it);
-                (bucket.access, bucket.cors) = Default::default();
-                Ok(())
-            }),
+            Privilege::PublicRead(_) | Privilege::Cors(_) | Privilege::Tags(_) => self
+                .setting_under(privilege)
+                .map_or(Ok(()), |(bucket, setting)| self.configure(bucket, &setting.off())),
+            Privilege::Recovered(id) => self.bucket_mut(id).map(Bucket::withdraw_privileges),
         };
         withdrawn.ok();
         self.withdrawals.insert(privilege.clone(), times);
@@ -92,14 +70,10 @@ impl Map {
         self.access_keys.remove(id).ok_or(Refusal::NoSuchAccessKey)?;
         self.creations.remove(id);
         *self.revocations.entry(id.into()).or_default() += 1;
-        let granted = self.buckets().filter(|bucket| bucket.access.grants.contains_key(id));
+        let granted = self.buckets().filter(|bucket| bucket.grants.contains_key(id));
         for bucket in granted.map(|bucket| bucket.id).collect::<Vec<_>>() {
-            self.access_to(bucket)?.grants.remove(id);
+            self.bucket_mut(bucket)?.grants.remove(id);
         }
         Ok(())
-    }
-
-    fn access_to(&mut self, id: BucketId) -> Result<&mut BucketAccess, Refusal> {
-        Ok(&mut Arc::make_mut(self.buckets.get_mut(&id).ok_or(Refusal::NoSuchBucket)?).access)
     }
 }

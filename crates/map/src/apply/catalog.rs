@@ -2,7 +2,7 @@
 
 use super::{Applied, require};
 use crate::compat::Format;
-use crate::{Bucket, BucketAccess, BucketId, CatalogEntry, Epoch, Map, Refusal};
+use crate::{Bucket, BucketId, CatalogEntry, Epoch, Map, Refusal};
 
 impl Map {
     pub(super) fn recall(&mut self, entry: &CatalogEntry) -> Applied {
@@ -35,6 +35,9 @@ impl Map {
                 self.recall_withdrawal(privilege, times);
                 Ok(())
             }
+            CatalogEntry::Kept { bucket, count, ref setting } => {
+                self.recall_setting(bucket, count, setting)
+            }
         }
     }
 
@@ -59,12 +62,15 @@ impl Map {
     /// loses its name and its readers, and keeps its keys.
     fn doubt_bucket(&mut self, id: BucketId) -> Applied {
         let bucket = self.bucket(id).cloned().ok_or(Refusal::NoSuchBucket)?;
-        let (name, access) = (self.recovered_name(&bucket.name, id), BucketAccess::default());
+        let name = self.recovered_name(&bucket.name, id);
         self.bucket_names.remove(&bucket.name);
         // A coordinator that has not heard of the doubt must not be answered.
         self.fenced_at = self.epoch;
-        let cors =
-            if self.has_rules_of(Format::V9) { Default::default() } else { bucket.cors.clone() };
-        self.add_bucket(Bucket { name, access, cors, in_doubt: true, ..Bucket::clone(&bucket) })
+        let mut doubted = Bucket { name, in_doubt: true, ..Bucket::clone(&bucket) };
+        doubted.withdraw_privileges();
+        if !self.has_rules_of(Format::V9) {
+            doubted.settings.cors = bucket.settings.cors.clone();
+        }
+        self.add_bucket(doubted)
     }
 }

@@ -49,8 +49,9 @@ impl Map {
         hasher.write(&[&created_ms.to_le_bytes(), &[grouping_depth][..], name.as_bytes()].concat());
         let count = (self.last_bucket.0 >> u32::BITS) + 1;
         let id = BucketId(count << u32::BITS | hasher.finish() >> u32::BITS);
-        let bucket = Bucket::new(id, name.into(), created_ms, grouping_depth, self.epoch);
-        self.add_bucket(Bucket { access: access.clone(), ..bucket })?;
+        let mut bucket = Bucket::new(id, name.into(), created_ms, grouping_depth, self.epoch);
+        bucket.give(access.clone());
+        self.add_bucket(bucket)?;
         if self.has_rules_of(Format::V9) {
             for creator in access.grants.keys() {
                 *self.creations.entry(creator.clone()).or_default() += 1;

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::format_9::{AccessKey9, BucketAccess9, Privilege9};
 use crate::{
     BucketId, CatalogEntry, Change, DiskId, Epoch, Grade, Grant, Loss, NodeId, PartitionId,
-    PartitionSet, Presence, REPLICAS, Synced,
+    PartitionSet, Presence, REPLICAS, Setting, Synced,
 };
 
 old_enum! {
@@ -55,8 +55,10 @@ old_enum! {
     Ratify { through: Epoch },
     AnswerRollCall { node: String, rebuilt_at: Epoch, partition_count: u32, except: PartitionSet },
     CreateBucket { name: String, created_ms: u64, grouping_depth: u8, access: BucketAccess9 },
-    SetPublicRead { bucket: BucketId, public_read: bool },
-    SetCors { bucket: BucketId, cors: Bytes },
+    SetPublicRead { bucket: BucketId, public_read: bool } =>
+        Change::Configure { bucket, setting: Setting::PublicRead(public_read) },
+    SetCors { bucket: BucketId, cors: Bytes } =>
+        Change::Configure { bucket, setting: Setting::Cors(cors) },
     CloseBucket { bucket: BucketId },
     ReopenBucket { bucket: BucketId, closing: Epoch },
     RemoveBucket { bucket: BucketId, closing: Epoch },

@@ -137,8 +137,8 @@ old_struct! {
     grouping_depth: u8,
     closing: Option<Epoch>,
     in_doubt: bool,
-    access: BucketAccess9,
-    cors: Bytes,
+    access: BucketAccess9 => |bucket, access| bucket.give(access.into()),
+    cors: Bytes => |bucket, cors| bucket.settings.cors = cors,
 }
 
 old_struct! {

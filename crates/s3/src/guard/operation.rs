@@ -119,7 +119,7 @@ const SOURCE_HEADERS: Names = &[
 ];
 
 /// A request is for the first of these that it matches.
-pub static OPERATIONS: [Operation; 32] = {
+pub static OPERATIONS: [Operation; 35] = {
     use Target::{Bucket, Object, Service};
     [
         Operation {
@@ -213,6 +213,13 @@ pub static OPERATIONS: [Operation; 32] = {
             ..on(Bucket, "PUT", "PutBucketCors", OWNER)
         },
         Operation { selectors: &["cors"], ..on(Bucket, "DELETE", "DeleteBucketCors", OWNER) },
+        Operation { selectors: &["tagging"], ..on(Bucket, "GET", "GetBucketTagging", OWNER) },
+        Operation {
+            input: Input::Xml,
+            selectors: &["tagging"],
+            ..on(Bucket, "PUT", "PutBucketTagging", OWNER)
+        },
+        Operation { selectors: &["tagging"], ..on(Bucket, "DELETE", "DeleteBucketTagging", OWNER) },
         Operation {
             selectors: &["versioning"],
             ..on(Bucket, "GET", "GetBucketVersioning", READER)

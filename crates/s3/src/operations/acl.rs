@@ -1,10 +1,10 @@
 //! The two ACLs that a bucket can have: `private` and `public-read`.
 
+use cairn_map::Setting;
 use s3s::dto::*;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::{Answer, Operations, owner, permit};
-use crate::error::OrS3Error;
 
 /// S3's name for anybody, with or without a key.
 const EVERYBODY: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
@@ -25,7 +25,7 @@ impl Operations {
             }),
         };
         let mut grants = vec![grant(Permission::FULL_CONTROL, Type::CANONICAL_USER, owner(), None)];
-        if permit(&request.extensions).bucket().access.public_read {
+        if permit(&request.extensions).bucket().settings.public_read {
             grants.push(grant(
                 Permission::READ,
                 Type::GROUP,
@@ -45,10 +45,7 @@ impl Operations {
             (None, Some(policy)) => spells_public(policy)?,
             _ => return Err(s3_error!(InvalidRequest, "send either x-amz-acl or a body")),
         };
-        let permit = permit(&request.extensions);
-        self.admit_change(permit, 0, 0).await?;
-        self.coordinator.set_public_read(permit.bucket().id, public_read).await.or_s3_error()?;
-        Ok(S3Response::new(PutBucketAclOutput::default()))
+        self.configure(permit(&request.extensions), Setting::PublicRead(public_read)).await
     }
 }
 

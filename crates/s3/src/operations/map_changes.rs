@@ -8,14 +8,15 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{Bucket, Map, Right};
+use cairn_map::{Bucket, Map, Right, Setting};
 use cairn_net::Incidents;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use s3s::{S3Result, s3_error};
+use s3s::{S3Response, S3Result, s3_error};
 use tokio::time::{Instant, sleep};
 
-use super::Operations;
+use super::{Answer, Operations};
+use crate::error::OrS3Error;
 use crate::guard::Permit;
 
 /// For all clients of all nodes together. Two minutes of it are a sixtieth of etcd's default quota.
@@ -26,7 +27,7 @@ const LEAST_BURST_BYTES: f64 = 96.0 * 1024.0;
 /// A change that would have to wait for longer is refused.
 const MAX_WAIT: Duration = Duration::from_secs(2);
 
-/// What any change costs the registry, beside the rules that it carries.
+/// What any change costs the registry, beside the setting that it carries.
 const CHANGE_BYTES: usize = 1024;
 /// The whole map is written again after about so many changes, so each pays for its part of that.
 const CHANGES_PER_SNAPSHOT: usize = 256;
@@ -34,7 +35,7 @@ const CHANGES_PER_SNAPSHOT: usize = 256;
 const REMOVED_BYTES: usize = 10;
 /// It also keeps a count for each privilege that was withdrawn.
 const WITHDRAWN_BYTES: usize = 12;
-/// What a bucket takes of the map beside its rules, and what those of one key may take.
+/// What a bucket takes of the map beside its settings, and what those of one key may take.
 pub const BUCKET_BYTES: usize = 256;
 const OWNED_BYTES: usize = 16 << 20;
 /// A removed bucket's id stays for good, so one key may create only so many until an operator allows
@@ -81,12 +82,21 @@ impl Pacer {
 }
 
 impl Operations {
-    /// Returns when a request may make a change that carries `rules_bytes`, and grows the map by
+    /// Replaces a setting of the bucket in `permit`.
+    pub(super) async fn configure<T: Default>(&self, permit: &Permit, new: Setting) -> Answer<T> {
+        let old = permit.bucket().settings.clone().replace(new.clone());
+        let added_bytes = new.size_bytes().saturating_sub(old.size_bytes());
+        self.admit_change(permit, new.size_bytes(), added_bytes).await?;
+        self.coordinator.configure(permit.bucket().id, new).await.or_s3_error()?;
+        Ok(S3Response::new(T::default()))
+    }
+
+    /// Returns when a request may make a change that carries `setting_bytes`, and grows the map by
     /// `added_bytes`.
     pub(super) async fn admit_change(
         &self,
         permit: &Permit,
-        rules_bytes: usize,
+        setting_bytes: usize,
         added_bytes: usize,
     ) -> S3Result<()> {
         let (node, key) = (self.coordinator.node(), &permit.key().id);
@@ -95,7 +105,7 @@ impl Operations {
             Err(error)
         };
         let nodes = node.peek_map().node_count().max(1);
-        match self.pacer.book(key, || rules_bytes + change_bytes(&node.map()), nodes) {
+        match self.pacer.book(key, || setting_bytes + change_bytes(&node.map()), nodes) {
             None => return refuse(s3_error!(SlowDown, "this key changes buckets too fast")),
             Some(Duration::ZERO) => {}
             Some(wait) => sleep(wait).await,
@@ -103,7 +113,7 @@ impl Operations {
         if !has_room(&node.map(), key, added_bytes) {
             return refuse(s3_error!(
                 TooManyBuckets,
-                "this key's buckets and their CORS rules would take over 16 MiB; delete some"
+                "this key's buckets and their CORS rules and tags would take over 16 MiB; delete some"
             ));
         }
         permit.confirm(&self.coordinator)
@@ -124,7 +134,7 @@ impl Operations {
 }
 
 fn bucket_bytes(bucket: &Arc<Bucket>) -> usize {
-    BUCKET_BYTES + bucket.cors.len()
+    BUCKET_BYTES + bucket.settings.all().map(|it| it.size_bytes()).sum::<usize>()
 }
 
 fn change_bytes(map: &Map) -> usize {
@@ -139,7 +149,7 @@ fn may_create(map: &Map, key: &str) -> bool {
 }
 
 fn has_room(map: &Map, key: &str, added_bytes: usize) -> bool {
-    let owned = map.buckets().filter(|it| it.access.grants.get(key) == Some(&Right::Owner));
+    let owned = map.buckets().filter(|it| it.grants.get(key) == Some(&Right::Owner));
     added_bytes == 0 || owned.map(bucket_bytes).sum::<usize>() + added_bytes <= OWNED_BYTES
 }
 
@@ -167,7 +177,8 @@ mod tests {
             }])
             .unwrap();
             let bucket = map.bucket_named(&name).unwrap().id;
-            map.apply(&[Change::SetCors { bucket, cors: cors.clone() }]).unwrap();
+            let setting = [Setting::Cors, Setting::Tags][number % 2](cors.clone());
+            map.apply(&[Change::Configure { bucket, setting }]).unwrap();
         }
         assert!(has_room(&map, "greedy", 0) && has_room(&map, "honest", cors.len()));
         assert!(change_bytes(&map) > cors.len());

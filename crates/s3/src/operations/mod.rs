@@ -2,6 +2,7 @@
 
 mod acl;
 mod attributes;
+mod bucket_tagging;
 mod buckets;
 mod complete;
 mod conditions;
@@ -95,6 +96,9 @@ forward! {
     get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput;
     put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput;
     delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput;
+    get_bucket_tagging(GetBucketTaggingInput) -> GetBucketTaggingOutput;
+    put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput;
+    delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput;
     get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
 
     get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;

@@ -1,5 +1,6 @@
 //! The members' drives are restored from a backup, as the operator's guide says.
 
+use cairn_map::Setting;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -52,8 +53,9 @@ async fn remove_a_bucket(stage: &Stage) -> Result<(Arc<Bucket>, Value, [Image; 3
     let value = client.put(KEY, 100).await.expect("all is well");
     let (id, writer) = (bucket.id, stage.machine(WRITER));
     let opened = writer.perform(async move |host| {
-        host.coordinator().set_public_read(id, true).await?;
-        host.coordinator().set_cors(id, "anybody".into()).await
+        host.coordinator().configure(id, Setting::PublicRead(true)).await?;
+        host.coordinator().configure(id, Setting::Tags("kept".into())).await?;
+        host.coordinator().configure(id, Setting::Cors("anybody".into())).await
     });
     opened.await.expect("it runs").expect("all is well");
     stage.until_whole().await?;
@@ -77,7 +79,8 @@ fn a_bucket_that_was_removed_since_the_backup_comes_back_under_another_name() {
 
         let back = stage.map().bucket(bucket.id).expect("it is back").clone();
         assert!(back.name.starts_with("albums-recovered-") && back.in_doubt);
-        assert!(!back.allows(None, cairn_map::Right::Read) && back.cors.is_empty());
+        assert!(!back.allows(None, cairn_map::Right::Read) && back.settings.cors.is_empty());
+        assert_eq!(back.settings.tags, "kept");
         assert_eq!(stage.client(READER).in_bucket(back).get_salvaged(KEY).await, Ok(Some(value)));
         Ok(())
     });

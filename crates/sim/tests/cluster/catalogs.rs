@@ -7,7 +7,7 @@ use cairn_cluster::{Error, ListQuery, NodeReport, Operation, key};
 use cairn_map::registry::{Call, Snapshot, State};
 use cairn_map::{
     AccessKey, Bucket, BucketId, Change, Disk, Epoch, Grade, Grant, Map, NodeId, Right, Rule,
-    Synced,
+    Setting, Synced,
 };
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
@@ -18,23 +18,23 @@ use futures::future::select;
 use crate::registry_runs::replace_unaware_members;
 use crate::stage::*;
 
-const NAME: &str = "albums";
+pub const NAME: &str = "albums";
 
 /// All that a cluster has but its disks.
-struct Backup {
+pub struct Backup {
     registry: State,
     folders: Vec<Files>,
 }
 
 impl Backup {
-    async fn of(stage: &Stage) -> Self {
+    pub async fn of(stage: &Stage) -> Self {
         stage.let_reports_pass().await;
         let folders = stage.machines().iter().map(|it| it.folder().files()).collect();
         Self { registry: stage.registry.backup(), folders }
     }
 
     /// Leaves every node down.
-    fn restore(self, stage: &Stage) {
+    pub fn restore(self, stage: &Stage) {
         self.restore_but_for(stage, &[]);
     }
 
@@ -57,7 +57,7 @@ impl Backup {
     }
 
     /// Restores the folders, and has the registry rebuilt from them.
-    async fn rebuild(self, stage: &Stage) -> Played {
+    pub async fn rebuild(self, stage: &Stage) -> Played {
         Self { registry: State::default(), ..self }.restore(stage);
         stage.machines().iter().for_each(|machine| machine.start());
         stage.order(REBUILD).await
@@ -72,7 +72,7 @@ impl Backup {
     }
 }
 
-async fn create(stage: &Stage) -> Arc<Bucket> {
+pub async fn create(stage: &Stage) -> Arc<Bucket> {
     stage.client(WRITER).find_or_create_bucket(NAME).await.expect("all is well")
 }
 
@@ -298,8 +298,10 @@ async fn set_privileges(stage: &Stage, bucket: &Bucket, on: bool) {
     reshape(stage, grant(Grant::Creation(on))).await;
     let set = stage.machine(WRITER);
     let set = set.perform(async move |host| {
-        host.coordinator().set_public_read(bucket, on).await?;
-        host.coordinator().set_cors(bucket, if on { "anybody" } else { "few" }.into()).await
+        host.coordinator().configure(bucket, Setting::PublicRead(on)).await?;
+        host.coordinator()
+            .configure(bucket, Setting::Cors(if on { "anybody" } else { "few" }.into()))
+            .await
     });
     set.await.expect("it runs").expect("all is well");
 }
@@ -312,8 +314,8 @@ async fn privileges(stage: &Stage) -> Option<Vec<&'static str>> {
             bucket.allows(Some(key), Right::Owner),
             key.all_buckets.is_some(),
             key.creates_buckets,
-            bucket.access.public_read,
-            bucket.cors == "anybody",
+            bucket.settings.public_read,
+            bucket.settings.cors == "anybody",
         ];
         Ok::<_, ()>(PRIVILEGES.into_iter().zip(held).filter(|it| it.1).map(|it| it.0).collect())
     };
@@ -420,7 +422,7 @@ fn a_recovered_bucket_is_private() {
             stage.until_whole().await?;
             let back = stage.map().bucket(bucket.id).expect("it is back").clone();
             assert_eq!(back.name.starts_with("albums-recovered-"), is_removed);
-            assert_eq!((&back.access, &back.cors[..]), (&Default::default(), &b""[..]));
+            assert_eq!((&back.grants, &back.settings), (&Default::default(), &Default::default()));
             Ok(())
         });
     }
@@ -446,7 +448,7 @@ fn the_withdrawals_of_a_removed_bucket_leave_the_map_and_the_disks_and_nothing_c
         stage.until_whole().await?;
         assert_eq!(stage.map().withdrawn_count(), 2, "a disk has kept the others");
         let back = stage.map().bucket(bucket.id).expect("it is back").clone();
-        assert_eq!((&back.access, &back.cors[..]), (&Default::default(), &b""[..]));
+        assert_eq!((&back.grants, &back.settings), (&Default::default(), &Default::default()));
         Ok(())
     });
 }
@@ -475,7 +477,7 @@ fn a_bucket_that_was_removed_twice_is_private_after_successive_restores() {
             stage.until_whole().await?;
         }
         let back = stage.map().bucket(bucket.id).expect("it is back").clone();
-        assert_eq!((&back.access, &back.cors[..]), (&Default::default(), &b""[..]));
+        assert_eq!((&back.grants, &back.settings), (&Default::default(), &Default::default()));
         Ok(())
     });
 }
@@ -495,7 +497,7 @@ fn a_removed_bucket_comes_back_private_and_in_doubt_though_its_recovered_name_is
         backup.rebuild(&stage).await?;
         stage.until_whole().await?;
         let back = stage.map().bucket(bucket.id).expect("it is back").clone();
-        assert_eq!((back.in_doubt, &back.access), (true, &Default::default()));
+        assert!(back.in_doubt && back.grants.is_empty() && !back.settings.public_read);
         Ok(())
     });
 }
@@ -800,7 +802,7 @@ fn what_a_disk_revives_after_a_long_absence_is_shown_to_nobody_and_can_be_remove
         stage.order(Operation::AcceptSurvivors).await?;
         let back = stage.map().bucket(bucket.id).expect("it is back").clone();
         assert_eq!(find(&stage, READER).await, Err(Error::NoSuchBucket));
-        assert_eq!(back.access, Default::default());
+        assert!(back.grants.is_empty() && !back.settings.public_read);
         let client = stage.client(READER).in_bucket(back);
         assert_eq!(client.get(KEY).await, Err(Error::PossiblyStale));
         assert_eq!(client.get_tags(KEY).await, Err(Error::PossiblyStale));
@@ -1113,7 +1115,8 @@ fn a_key_is_revoked_while_its_holder_keeps_changing_cors_rules() {
             let mut vows = hold_vows();
             for number in 0u32.. {
                 sleep(ms(20)).await;
-                let change = Change::SetCors { bucket, cors: number.to_string().into() };
+                let change =
+                    Change::Configure { bucket, setting: Setting::Cors(number.to_string().into()) };
                 let reader = stage.machine(READER);
                 let made = reader.perform(async |host| host.node().propose(change).await).await;
                 made.expect("it runs").expect("the registry is well");

@@ -1,0 +1,180 @@
+//! A bucket's settings, and what becomes of each when the map goes back in time.
+//!
+//! Every setting is a [`Privilege`], so the [catalog](crate::CatalogEntry) on each disk says how far
+//! it has changed. A new one needs a variant of [`Setting`] and of [`Privilege`], a field of
+//! [`Settings`], and a rule in [`Setting::after_restore`].
+
+use std::mem::replace;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{BucketId, Privilege};
+
+/// One setting, with a value.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Setting {
+    /// See [`Settings::public_read`].
+    PublicRead(bool),
+    /// See [`Settings::cors`].
+    Cors(Bytes),
+    /// See [`Settings::tags`].
+    Tags(Bytes),
+}
+
+/// What becomes of a setting in a map that was restored or rebuilt from before its last change.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum AfterRestore {
+    /// It is off, until it is set again. This is for what allows or destroys something, where off is
+    /// safe. The disks keep only a count of its withdrawals, and never its value.
+    Off,
+    /// It has its last value, which each disk keeps. This is for what must not be lost.
+    Kept,
+}
+
+impl Setting {
+    /// Its rule.
+    pub fn after_restore(&self) -> AfterRestore {
+        match self {
+            Self::PublicRead(_) | Self::Cors(_) => AfterRestore::Off,
+            Self::Tags(_) => AfterRestore::Kept,
+        }
+    }
+
+    /// Under which its changes are counted.
+    pub(crate) fn privilege(&self, bucket: BucketId) -> Privilege {
+        match self {
+            Self::PublicRead(_) => Privilege::PublicRead(bucket),
+            Self::Cors(_) => Privilege::Cors(bucket),
+            Self::Tags(_) => Privilege::Tags(bucket),
+        }
+    }
+
+    /// The same setting, as a new bucket has it.
+    pub(crate) fn off(&self) -> Self {
+        Settings::default().replace(self.clone())
+    }
+
+    /// How much of the map its value takes.
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Self::PublicRead(_) => 0,
+            Self::Cors(bytes) | Self::Tags(bytes) => bytes.len(),
+        }
+    }
+}
+
+/// All of one bucket's. Each is off in a new bucket.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Whether anybody may read it, even without a key.
+    ///
+    /// Off by default, as it shows the bucket to everybody. Turn it on to publish objects without
+    /// signing URLs. See `journal/who-may-do-what.md`.
+    pub public_read: bool,
+    /// Its rules for browsers, as the frontend encodes them. Empty if it has none.
+    pub cors: Bytes,
+    /// Its tags, likewise.
+    pub tags: Bytes,
+}
+
+impl Settings {
+    /// Each setting, whether it is on or off.
+    pub fn all(&self) -> impl Iterator<Item = Setting> + use<> {
+        let Self { public_read, cors, tags } = self.clone();
+        [Setting::PublicRead(public_read), Setting::Cors(cors), Setting::Tags(tags)].into_iter()
+    }
+
+    /// Sets one, and gives what it was.
+    pub fn replace(&mut self, new: Setting) -> Setting {
+        match new {
+            Setting::PublicRead(it) => Setting::PublicRead(replace(&mut self.public_read, it)),
+            Setting::Cors(it) => Setting::Cors(replace(&mut self.cors, it)),
+            Setting::Tags(it) => Setting::Tags(replace(&mut self.tags, it)),
+        }
+    }
+
+    /// Turns off all but those that are [kept](AfterRestore::Kept).
+    pub(crate) fn withdraw(&mut self) {
+        for setting in self.all().filter(|it| it.after_restore() == AfterRestore::Off) {
+            self.replace(setting.off());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Change, ClusterId, Map};
+
+    fn setting() -> impl Strategy<Value = Setting> {
+        let value = || prop::sample::select(&["", "a", "b"][..]).prop_map(Bytes::from);
+        prop_oneof![
+            any::<bool>().prop_map(Setting::PublicRead),
+            value().prop_map(Setting::Cors),
+            value().prop_map(Setting::Tags),
+        ]
+    }
+
+    fn recall(map: &mut Map, from: &Map) {
+        for entry in from.catalog() {
+            if map.lacks(&entry) {
+                map.apply(&[Change::Recall(entry)]).unwrap();
+            }
+        }
+    }
+
+    proptest! {
+        /// Disks of any ages are heard in any order, and one of them is up to date.
+        #[test]
+        fn a_restored_map_has_each_setting_as_it_last_was_or_else_off_if_its_rule_allows(
+            settings in prop::collection::vec(setting(), 0..12),
+            backup in any::<prop::sample::Index>(),
+            [before, after] in any::<[Vec<prop::sample::Index>; 2]>(),
+            is_a_drives_copy in any::<bool>(),
+        ) {
+            let mut map = Map::new(ClusterId(1), (2, 3));
+            let mut history = vec![map.clone()];
+            let (name, access) = ("photos".into(), Default::default());
+            map.apply(&[Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access }])
+                .unwrap();
+            let bucket = map.last_bucket;
+            history.push(map.clone());
+            for setting in settings {
+                map.apply(&[Change::Configure { bucket, setting }]).unwrap();
+                history.push(map.clone());
+            }
+
+            let backup = backup.get(&history);
+            let mut restored = if is_a_drives_copy { backup.without_access() } else { backup.clone() };
+            let [before, after] = [&before, &after].map(|it| it.iter().map(|at| at.get(&history)));
+            before.chain([&map]).chain(after).for_each(|disk| recall(&mut restored, disk));
+
+            let [last, found] = [&map, &restored].map(|it| it.bucket(bucket).unwrap().settings.all());
+            for (last, found) in last.zip(found) {
+                let may_be_off = last.after_restore() == AfterRestore::Off;
+                prop_assert!(found == last || may_be_off && found == last.off(), "{found:?} for {last:?}");
+            }
+            prop_assert!(restored.catalog().eq(map.catalog()));
+        }
+    }
+
+    #[test]
+    fn a_kept_setting_of_a_lost_history_gives_way_to_a_later_one_however_often_it_changed() {
+        let mut lost = Map::new(ClusterId(1), (2, 3));
+        let (name, access) = ("photos".into(), Default::default());
+        lost.apply(&[Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access }])
+            .unwrap();
+        let (bucket, backup) = (lost.last_bucket, lost.clone());
+        let tag = |tags: &'static str| {
+            [Change::Configure { bucket, setting: Setting::Tags(tags.into()) }]
+        };
+        ["x", "y", "z"].into_iter().for_each(|it| lost.apply(&tag(it)).unwrap());
+        let mut map = backup.rebuilt(lost.epoch());
+        map.apply(&tag("later")).unwrap();
+        recall(&mut map, &lost);
+        assert_eq!(map.bucket(bucket).unwrap().settings.tags, "later");
+    }
+}
