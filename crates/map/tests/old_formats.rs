@@ -5,6 +5,7 @@
 //! these files, so a failure here is mended in `src/compat/`, or by keeping the old rule for old deltas.
 
 use std::collections::HashSet;
+use std::mem::discriminant;
 
 use cairn_map::{Change, Map, Undecodable};
 
@@ -28,7 +29,13 @@ fn replay(file: &[u8]) -> usize {
     let mut kinds = HashSet::new();
     for [before, delta, after] in steps(file) {
         let changes = Change::decode(delta).expect("the delta is intact");
-        kinds.extend(changes.iter().map(std::mem::discriminant));
+        kinds.extend(changes.iter().map(|change| match change {
+            // Each setting had a change of its own.
+            Change::Configure { setting, .. } => {
+                (discriminant(change), Some(discriminant(setting)))
+            }
+            _ => (discriminant(change), None),
+        }));
         let mut map = Map::decode(before).expect("the map is intact");
         assert!(map.follow(delta), "{changes:?}");
         assert_eq!(Ok(&map), Map::decode(after).as_ref(), "{changes:?}");
