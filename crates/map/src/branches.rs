@@ -55,10 +55,10 @@ impl Branches {
     pub fn anew(copy: &Map) -> Self {
         let mut timeline = copy.timeline(Epoch(0), copy.epoch);
         // A map has no digests from before its own rebuild, but for those that it keeps here.
-        let earlier = copy.branches.admitted.front().map(|it| &it.timeline.digests);
-        let room = (Timeline::MAX_BLOCKS as usize).saturating_sub(timeline.digests.len());
-        let earlier = earlier.into_iter().flat_map(|it| it.iter().rev().take(room));
-        timeline.digests.extend(earlier.map(|(&first, &block)| (first, block)));
+        if let Some(earlier) = copy.branches.admitted.front() {
+            timeline.digests.extend(earlier.timeline.digests.clone());
+            timeline.forget_the_oldest();
+        }
         let own = Branch { timeline, written: OrdMap::new() };
         Self {
             partition_count: copy.partition_count(),
@@ -77,11 +77,10 @@ impl Branches {
 impl Map {
     /// The branch of a disk that has `timeline`, and whose partitions were last `written` then.
     ///
-    /// Every node is sent it, so it leaves out the digests that this map has.
+    /// Every node is sent it, so it leaves out what this map has.
     pub fn branch(&self, mut timeline: Timeline, written: &BTreeMap<PartitionId, Epoch>) -> Branch {
         let shared = self.branches.nearest(&timeline).map_or(Epoch(0), |(_, epoch)| epoch);
-        let unknown = timeline.digests.range(Timeline::block_of(shared)..);
-        timeline.digests = unknown.map(|(&first, &block)| (first, block)).collect();
+        timeline.abridge(shared);
         let mut branch = Branch { timeline, written: OrdMap::new() };
         for (piece, &epoch) in written {
             // A half of a partition that has split keeps the low bits of its number.
@@ -112,8 +111,7 @@ impl Map {
         let (at, shared) = self.branches.nearest(&branch.timeline).ok_or(Refusal::AlreadySo)?;
         let (admitted, mut branch) = (&mut self.branches.admitted, branch.clone());
         let nearest = admitted[at].clone();
-        let left_out = nearest.timeline.digests.range(..Timeline::block_of(shared));
-        branch.timeline.digests.extend(left_out.map(|(&first, &block)| (first, block)));
+        branch.timeline.complete(shared, &nearest.timeline);
         if admitted.iter().any(|it| branch.conflicts_with(it)) {
             return Err(Refusal::Diverged);
         }

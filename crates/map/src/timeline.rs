@@ -23,13 +23,16 @@ pub struct Timeline {
     pub skips: Vec<Range<Epoch>>,
     /// Of its latest epochs, each block under its first epoch.
     pub digests: OrdMap<Epoch, DigestBlock>,
+    /// The latest epochs in which disks opened, by their number in this history. They go back much
+    /// further than the digests, and a machine that was restored from an image has opened its disks.
+    pub openings: OrdMap<u64, Landmark>,
 }
 
 impl Timeline {
     /// How many epochs a [`DigestBlock`] covers.
     pub const BLOCK_EPOCHS: u64 = 8;
-    /// How many blocks cover as many epochs as a map remembers.
-    pub const MAX_BLOCKS: u64 = TRAIL_EPOCHS as u64 / Self::BLOCK_EPOCHS;
+    /// How many blocks are kept, which cover as many epochs as a map remembers; and how many openings.
+    pub const MAX_NOTES: u64 = TRAIL_EPOCHS as u64 / Self::BLOCK_EPOCHS;
 
     /// The first epoch of the block that `epoch` is in.
     pub fn block_of(epoch: Epoch) -> Epoch {
@@ -52,31 +55,90 @@ impl Timeline {
         self.skips.iter().find(|skip| skip.contains(&epoch))
     }
 
-    /// The last epoch that both have come through. One that neither skipped counts, unless both have
-    /// its digest and those differ. So a disk that was away for very long shares all its epochs.
+    /// The last epoch that both have come through, as far as they show. One that neither skipped counts,
+    /// unless their digests or their openings differ. So a disk that was away for ages shares all its epochs.
     pub fn last_shared(&self, other: &Self) -> Epoch {
         let mut epoch = self.last.min(other.last);
         while epoch > Epoch(0) {
-            let differ = self.digest(epoch).zip(other.digest(epoch)).is_some_and(|(a, b)| a != b);
-            let first_unshared = match self.skip_over(epoch).or_else(|| other.skip_over(epoch)) {
-                Some(skip) => skip.start,
-                None if differ => epoch,
-                None => break,
+            let skip = self.skip_over(epoch).or_else(|| other.skip_over(epoch));
+            let first_unshared = match (skip, self.digest(epoch).zip(other.digest(epoch))) {
+                (Some(skip), _) => skip.start,
+                (None, Some((ours, theirs))) if ours == theirs => break,
+                (None, Some(_)) => epoch,
+                (None, None) => match self.first_unshared_opening(other) {
+                    Some(opening) if opening <= epoch => opening,
+                    _ => break,
+                },
             };
             epoch = Epoch(first_unshared.0.saturating_sub(1));
         }
         epoch
     }
+
+    /// The first opening of either that the other is known to lack, after the last that both have.
+    fn first_unshared_opening(&self, other: &Self) -> Option<Epoch> {
+        let shared =
+            self.openings.iter().filter(|&(number, it)| other.openings.get(number) == Some(it));
+        let shared = shared.map(|(_, it)| it.epoch).max();
+        let unshared = [(self, other), (other, self)].into_iter().flat_map(|(one, another)| {
+            let lacks = |number: &u64| {
+                let is_beyond = another.openings.get_max().is_some_and(|(last, _)| last < number);
+                is_beyond || another.openings.contains_key(number)
+            };
+            one.openings.iter().filter(move |(number, _)| lacks(number)).map(|(_, it)| it.epoch)
+        });
+        unshared.filter(|&epoch| Some(epoch) > shared).min()
+    }
+
+    /// Leaves out what a timeline has that shares all up to `epoch`, but for enough to show that.
+    pub(crate) fn abridge(&mut self, epoch: Epoch) {
+        let digests = self.digests.range(Self::block_of(epoch)..);
+        self.digests = digests.map(|(&first, &block)| (first, block)).collect();
+        let shared = self.openings.values().map(|it| it.epoch).filter(|&it| it <= epoch).max();
+        let openings = self.openings.clone().into_iter();
+        self.openings = openings.filter(|(_, it)| Some(it.epoch) >= shared).collect();
+    }
+
+    /// Takes back from `other` what was [left out](Self::abridge).
+    pub(crate) fn complete(&mut self, epoch: Epoch, other: &Self) {
+        let digests = other.digests.range(..Self::block_of(epoch));
+        self.digests.extend(digests.map(|(&first, &block)| (first, block)));
+        self.openings
+            .extend(other.openings.clone().into_iter().filter(|(_, it)| it.epoch <= epoch));
+        self.forget_the_oldest();
+    }
+
+    pub(crate) fn forget_the_oldest(&mut self) {
+        let surplus = |count: usize| count.saturating_sub(Self::MAX_NOTES as usize);
+        self.digests = self.digests.clone().into_iter().skip(surplus(self.digests.len())).collect();
+        self.openings =
+            self.openings.clone().into_iter().skip(surplus(self.openings.len())).collect();
+    }
 }
 
 impl Map {
+    /// Counts this epoch among those in which a disk opened. Its digest follows with the trail's.
+    pub(crate) fn note_opening(&mut self) {
+        let number = match self.openings.get_max() {
+            Some(&(number, last)) => number + u64::from(last.epoch < self.epoch),
+            None => 0,
+        };
+        self.openings.insert(number, Landmark::from_bits(self.epoch, 0));
+        if let Some(oldest) = number.checked_sub(Timeline::MAX_NOTES) {
+            self.openings.remove(&oldest);
+        }
+    }
+
     /// This map's history up to `last`, but for what a timeline that ends at `known` already has.
     pub fn timeline(&self, known: Epoch, last: Epoch) -> Timeline {
         let skips = self.leaps.skips().chain(self.rebuild_skips.iter().cloned());
         let skips = skips.filter(|skip| skip.end <= last);
         let skips = skips.map(|skip| skip.start.max(Epoch(known.0 + 1))..skip.end);
         let skips = skips.filter(|skip| !skip.is_empty()).collect();
-        let mut timeline = Timeline { last, skips, digests: OrdMap::new() };
+        let openings = self.openings.iter().rev().take_while(|(_, it)| it.epoch > known);
+        let openings =
+            openings.filter(|(_, it)| it.epoch <= last).map(|(&at, &it)| (at, it)).collect();
+        let mut timeline = Timeline { last, skips, digests: OrdMap::new(), openings };
         // The block that `known` is in may be written again, so it must be whole.
         let (first, mut epoch) = (Timeline::block_of(known), last);
         while epoch >= first && epoch > Epoch(0) {

@@ -24,7 +24,7 @@ impl History {
         let place = Change::Place { seats: vec![[1, 2, 3].map(DiskId); 4] };
         let changes = Vec::from_iter([1, 2, 3].into_iter().flat_map(node).chain([place]));
         let empty = Self(Position::founding(7, Epoch(1)), Map::new(ClusterId(1), (2, 3)));
-        empty.follow(&Change::encode(&changes)).steps(20)
+        empty.follow(&Change::encode(&changes)).open(1).steps(20)
     }
 
     fn follow(mut self, delta: &[u8]) -> Self {
@@ -42,6 +42,12 @@ impl History {
     fn part(&self, disk: u32) -> Self {
         let change = Change::SetDraining { disk: DiskId(disk), draining: true };
         self.clone().follow(&Change::encode(&[change]))
+    }
+
+    fn open(self, disk: u32) -> Self {
+        let (disk, path) = (DiskId(disk), disk.to_string());
+        let stamp = self.1.seated(disk).stamp + 1;
+        self.follow(&Change::encode(&[Change::OpenDisk { disk, path, stamp, closed: None }]))
     }
 
     fn timeline(&self) -> Timeline {
@@ -66,8 +72,8 @@ fn admitted<const N: usize>(copy: &History, disks: [(&History, u32); N]) -> [boo
 #[test]
 fn disks_of_one_history_are_admitted_however_far_apart_they_and_the_copy_are() {
     let early = History::new();
-    let middle = early.clone().steps(9).follow(&registry::leap(1 << 40)).steps(3);
-    let late = middle.clone().steps(AGES);
+    let middle = early.clone().steps(9).follow(&registry::leap(1 << 40)).open(2).steps(3);
+    let late = middle.clone().open(3).steps(AGES).open(1);
     for copy in [&early, &middle, &late] {
         assert_eq!(admitted(copy, [(&early, 0), (&middle, 0), (&late, 0)]), [true; 3]);
         assert_eq!(admitted(copy, [(&late, 0), (&early, 0), (&middle, 0)]), [true; 3]);
@@ -106,11 +112,31 @@ fn a_leap_or_a_rebuild_tells_histories_apart_when_their_digests_are_gone() {
     }
 }
 
+/// The lost history may have had no opening at all, or openings in the very same epochs.
+#[test]
+fn an_opening_tells_histories_apart_when_their_digests_are_gone() {
+    let backup = History::new();
+    let restored = backup.clone().open(2).steps(3);
+    for lost in [backup.clone(), backup.clone().open(3), backup.part(1).open(2).open(2)] {
+        let lost = lost.steps(AGES);
+        for copy in [&backup, &lost, &restored] {
+            assert_eq!(
+                admitted(copy, [(&lost, 0), (&restored, 0), (&backup, 0)]),
+                [true, false, true]
+            );
+            assert_eq!(
+                admitted(copy, [(&restored, 0), (&lost, 0), (&backup, 0)]),
+                [true, false, true]
+            );
+        }
+    }
+}
+
 #[test]
 fn a_disk_sends_only_the_digests_that_the_map_lacks() {
     let copy = History::new().steps(AGES);
     let map = copy.1.rebuilt(Epoch(0));
-    assert!(copy.timeline().digests.len() >= Timeline::MAX_BLOCKS as usize);
+    assert!(copy.timeline().digests.len() >= Timeline::MAX_NOTES as usize);
     assert_eq!(copy.branch(&map, 0).timeline.digests.len(), 1);
     assert_eq!(copy.steps(16).branch(&map, 0).timeline.digests.len(), 3);
 }

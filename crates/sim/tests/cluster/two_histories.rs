@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use cairn_bench::history::Condition;
 use cairn_cluster::{Error, Operation, key};
-use cairn_map::registry::State;
-use cairn_map::{NodeId, Rule};
+use cairn_map::registry::{Call, State};
+use cairn_map::{Change, NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Value, ms, until, until_nothing};
@@ -409,6 +409,11 @@ fn a_put_that_changed_no_map_undoes_no_later_conditional_one() {
             let (old, backup) =
                 (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
             stage.put().await?;
+            let after = backup.registry.head().expect("it has a log");
+            stage
+                .registry
+                .execute(Call::Append { after, delta: Change::encode(&[]) })
+                .expect("that is its head");
             let with_memory = backup.registry.clone();
             backup.restore(&stage);
             stage.registry.turn_back(with_memory);
@@ -433,6 +438,28 @@ fn a_put_that_changed_no_map_undoes_no_later_conditional_one() {
             }
         });
     }
+}
+
+/// A has no digest left of the epochs that B and C have used again.
+#[test]
+fn nor_does_one_that_went_on_for_more_epochs_than_a_map_remembers() {
+    holds_uncached(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        let (mut head, delta) =
+            (backup.registry.head().expect("it has a log"), Change::encode(&[]));
+        for _ in 0..(1 << 15) + 1000 {
+            let append = Call::Append { after: head, delta: delta.clone() };
+            stage.registry.execute(append).expect("that is its head");
+            head = head.after(&delta);
+        }
+        stage.raise_the_floor().await?;
+        stage.put().await?;
+        let with_memory = backup.registry.clone();
+        backup.restore(&stage);
+        stage.registry.turn_back(with_memory);
+        start(&stage, [B, C, WRITER, READER]);
+        expect_to_outlast_the_return(&stage, A, put_at_once(&stage).await?).await
+    });
 }
 
 /// The map of A is ratified further, so the registry is rebuilt from that, and B and C diverge.
