@@ -20,7 +20,7 @@ use clap::Parser;
 enum Task {
     /// Runs the unit tests, and the quick scenes on one seed. It installs nothing.
     Check,
-    /// Checks formatting, and runs clippy and ruff.
+    /// Checks formatting, and runs clippy, ruff and mypy.
     Lint,
     /// Installs what the tests need, and runs them all.
     Test {
@@ -107,6 +107,9 @@ fn lint() -> Result<()> {
     debian::install()?;
     let ruff = Client::Ruff.programs()?.join("ruff");
     run(Command::new(ruff).args(["check", "--no-cache"]).current_dir(repository()))?;
+    let mypy = Client::Mypy.programs()?.join("mypy");
+    let options = ["--strict", "--ignore-missing-imports", "--cache-dir=/dev/null", "tools"];
+    run(Command::new(mypy).args(options).current_dir(repository()))?;
     // In a folder of its own, so that it need not wait for another build.
     run(cargo()
         .args(["clippy", "--workspace", "--all-targets", "--target-dir"])
