@@ -1,6 +1,6 @@
 # A repeated completion succeeds though its checksums are false
 
-Kind: wrong answer. Status: partly fixed. Found by: reading [an earlier fix](unusual-requests-are-half-honoured.md).
+Kind: wrong answer. Status: fixed. Found by: reading [an earlier fix](unusual-requests-are-half-honoured.md).
 
 **How it showed.** An upload was completed, and the request was sent again with a false checksum of a part. It got 200 if there were over 16 parts, or if the upload was begun with no algorithm. So did a false `x-amz-checksum-type`. Nothing was written.
 
@@ -12,8 +12,9 @@ Kind: wrong answer. Status: partly fixed. Found by: reading [an earlier fix](unu
 
 **Cost.** No bytes. For such an object a repeat must list the same checksums as the first request, even if others would be true too, and a node of an earlier release does not recognize it. A completion that names one algorithm and sends a checksum of another gets 400.
 
-## What is left
+## Completions of earlier releases
 
-An object that an earlier release completed has no such fingerprint, and one of commit 13e223f lacks the parts' numbers too. A repeat with the right upload, ETags and size is not held to those.
-The parts' records are gone, so nothing that is stored tells a false list from the true one. To refuse both would tell a client that lost its answer during the upgrade that its upload had failed.
-`known_issue_a_false_repeat_of_an_earlier_releases_completion_succeeds` shows it.
+An object that an earlier release completed has no such fingerprint, and one of commit 13e223f lacks the parts' numbers too. The parts' records are gone, so nothing that is stored tells a false list from the true one.
+At first both got 200, so that a client which lost its answer during the upgrade would not be told that its upload had failed. That overlooked a third answer. Both now get 503, which says that the upload was completed, and to look at the object.
+A repeat that lists no checksums, of an object whose fingerprint has the parts' numbers, can be checked in full and still gets 200.
+`a_repeat_of_an_earlier_releases_completion_is_refused_unless_it_can_be_checked` shows it.

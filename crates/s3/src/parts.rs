@@ -41,6 +41,11 @@ impl Layout {
         (1..=MAX_CHECKSUMS).contains(&checksums.len())
     }
 
+    /// Whether it does.
+    pub fn has_checksums(&self) -> bool {
+        !self.checksums.is_empty()
+    }
+
     /// The parts in order, given how many the object's ETag says that there are.
     pub fn parts(self, count: u16) -> S3Result<impl Iterator<Item = Part>> {
         let &first = self.last_sizes.first().ok_or_else(|| {

@@ -124,8 +124,10 @@ impl Operations {
                 outcome => outcome.or_s3_error()?,
             };
         let (record, annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
-        let is_it = record.upload.is_some_and(|it| manifest.is_known_as(it, upload.id))
-            && manifest.describes(&object.info, record.checksum.as_ref(), annex.layout);
+        let Some(fingerprint) = record.upload else { return Ok(None) };
+        let has_checksums = annex.layout.has_checksums();
+        let is_it = manifest.describes(&object.info, record.checksum.as_ref(), annex.layout)
+            && manifest.is_known_as(fingerprint, upload.id, has_checksums)?;
         Ok(is_it.then_some((object.info, record.checksum)))
     }
 }
@@ -169,11 +171,25 @@ impl Manifest {
         u128::from_be_bytes(md5.finalize()) >> 64
     }
 
-    /// Whether an object that this has made may have that fingerprint. Earlier releases left the
-    /// checksums out of it, and the first of them stored only the upload's id.
-    fn is_known_as(&self, fingerprint: u128, upload: UploadId) -> bool {
-        [self.fingerprint(upload, true), self.fingerprint(upload, false), upload.0]
-            .contains(&fingerprint)
+    /// Whether this has made an object with that fingerprint, which may keep its parts' checksums.
+    /// It fails if nothing that is stored tells: earlier releases left the checksums out of the
+    /// fingerprint, and the first of them stored only the upload's id.
+    fn is_known_as(
+        &self,
+        fingerprint: u128,
+        upload: UploadId,
+        has_checksums: bool,
+    ) -> S3Result<bool> {
+        let has_numbers = fingerprint == self.fingerprint(upload, false);
+        let lists_checksums = self.parts.iter().any(|part| !part.checksums.is_empty());
+        if fingerprint == upload.0 || (has_numbers && lists_checksums && !has_checksums) {
+            return Err(s3_error!(
+                ServiceUnavailable,
+                "this upload was completed, by an earlier release that kept too little to check this \
+                 list of parts; use HeadObject to see the object, and compare its ETag"
+            ));
+        }
+        Ok(has_numbers || fingerprint == self.fingerprint(upload, true))
     }
 
     fn says_more_than_etags(&self) -> bool {
@@ -268,19 +284,49 @@ fn invalid_part(number: u16) -> S3Error {
 mod tests {
     use super::*;
 
+    const UPLOAD: UploadId = UploadId(7);
+
+    fn listing(number: u16, crc: Option<&str>) -> Manifest {
+        let checksums =
+            Vec::from_iter(crc.map(|it| Checksum::parse(Algorithm::Crc32, it).unwrap()));
+        let parts = vec![ListedPart { number, etag: [1; 16], checksums }];
+        Manifest { parts, size_bytes: None, checksum: None, algorithm: None, coverage: None }
+    }
+
+    /// The answers to the true list, another number, another checksum and none. `None` is a 503.
+    fn answers(fingerprint: u128, has_checksums: bool) -> [Option<bool>; 4] {
+        let repeats =
+            [(1, Some("AAAAAA==")), (2, Some("AAAAAA==")), (1, Some("AQIDBA==")), (1, None)];
+        repeats.map(|(number, crc)| {
+            let answer = listing(number, crc).is_known_as(fingerprint, UPLOAD, has_checksums);
+            let has_remedy =
+                |it: &S3Error| it.message().is_some_and(|it| it.contains("HeadObject"));
+            assert!(answer.as_ref().err().is_none_or(|it| {
+                *it.code() == S3ErrorCode::ServiceUnavailable && has_remedy(it)
+            }));
+            answer.ok()
+        })
+    }
+
     #[test]
-    #[should_panic(expected = "another list of parts passes for a repeat")]
-    fn known_issue_a_false_repeat_of_an_earlier_releases_completion_succeeds() {
-        let listing = |number, crc| {
-            let checksums = vec![Checksum::parse(Algorithm::Crc32, crc).unwrap()];
-            let parts = vec![ListedPart { number, etag: [1; 16], checksums }];
-            Manifest { parts, size_bytes: None, checksum: None, algorithm: None, coverage: None }
-        };
-        let (upload, first) = (UploadId(7), listing(1, "AAAAAA=="));
-        let earlier = [upload.0, first.fingerprint(upload, false)];
-        assert!(earlier.iter().all(|&stored| first.is_known_as(stored, upload)));
-        let lies = [listing(2, "AAAAAA=="), listing(1, "AQIDBA==")];
-        let passes = lies.iter().zip(earlier).any(|(lie, stored)| lie.is_known_as(stored, upload));
-        assert!(!passes, "another list of parts passes for a repeat");
+    fn a_repeat_of_an_earlier_releases_completion_is_refused_unless_it_can_be_checked() {
+        let without_checksums = listing(1, Some("AAAAAA==")).fingerprint(UPLOAD, false);
+        assert_eq!(answers(UPLOAD.0, false), [None; 4]);
+        assert_eq!(answers(without_checksums, false), [None, Some(false), None, Some(true)]);
+        assert_eq!(answers(UPLOAD.0 + 1, false), [Some(false); 4]);
+    }
+
+    #[test]
+    fn a_repeat_of_this_releases_completion_can_always_be_checked() {
+        let first = listing(1, Some("AAAAAA=="));
+        assert_eq!(
+            answers(first.fingerprint(UPLOAD, true), false),
+            [true, false, false, false].map(Some)
+        );
+        // `describes` compares the checksums that the object keeps.
+        assert_eq!(
+            answers(first.fingerprint(UPLOAD, false), true),
+            [true, false, true, true].map(Some)
+        );
     }
 }
