@@ -22,6 +22,7 @@ that passed all its tests could still lose data.
 | [Object tags](object-tags.md) | Tags are a key of their own for each version of an object. **Later** they came to be [found by an id](conditions-in-s3.md#tags), and not by the object's time. |
 | [Whose clock](whose-clock.md) | An upload's age goes by the median of several nodes' clocks. |
 | [A bound on dates marks an object](a-bound-on-dates-marks-an-object.md) | Where a date cannot tell two objects apart, the answer is withheld and the date stays true. |
+| [Unsafe sectors and ambiguous settings](refusing-what-is-ambiguous.md) | What is new is refused with the reason; a cluster that has it already opens, and is warned. |
 
 ## Healing, and the map
 

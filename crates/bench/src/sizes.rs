@@ -37,7 +37,7 @@ impl FromStr for Sizes {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let (least, most) = text.split_once("..").unwrap_or((text, text));
-        let sizes = Self::between(least.parse::<ByteSize>()?.0, most.parse::<ByteSize>()?.0);
+        let sizes = Self::between(cairn_units::size(least)?.0, cairn_units::size(most)?.0);
         if [SMALLEST_BYTES, sizes.least_bytes, sizes.most_bytes, LARGEST_BYTES].is_sorted() {
             Ok(sizes)
         } else {

@@ -75,6 +75,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         let config = if file.exists() {
             Config::load(&file)?
         } else {
+            config.check_zone_beside(&configs)?;
             files.push((file.clone(), text));
             config
         };

@@ -35,10 +35,10 @@ use workload::Workload;
 #[derive(Clone, Debug, clap::Args)]
 pub struct BenchArgs {
     /// How long to measure, in whole seconds
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = cairn_units::duration)]
     duration: Duration,
     /// How long to run the load before measuring
-    #[arg(long, default_value = "3s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "3s", value_parser = cairn_units::duration)]
     warmup: Duration,
     /// Closed loop: this many clients, each sending a request when its last is answered
     #[arg(long, default_value = "64")]
@@ -55,19 +55,19 @@ pub struct BenchArgs {
     #[arg(long, value_name = "RATE", requires = "rate", value_parser = clap::value_parser!(u32).range(1..))]
     burst: Option<u32>,
     /// How much of --duration the burst takes
-    #[arg(long, default_value = "60s", requires = "burst", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", requires = "burst", value_parser = cairn_units::duration)]
     burst_duration: Duration,
     /// The most connections that the open loop uses; further requests wait for one
     #[arg(long, default_value = "2048")]
     connections: NonZeroUsize,
     /// A request fails, unsent, when it has waited this long for a connection [default: --timeout]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = cairn_units::duration)]
     patience: Option<Duration>,
     /// Threads for the load [default: one a core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// A request fails when it makes no progress for this long
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = cairn_units::duration)]
     timeout: Duration,
     // Off by default, as SDKs leave bodies unsigned over TLS, and the run would measure the hash.
     // Turn it on to imitate clients that sign them. Neither gain nor cost was measured. See

@@ -33,7 +33,7 @@ const NOTHING_CHECKED: u8 = 3;
 #[derive(Clone, Debug, clap::Args)]
 pub struct VerifyArgs {
     /// How long to run [default: until Ctrl-C or SIGTERM]
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = cairn_units::duration)]
     duration: Option<Duration>,
     /// Requests a second, over all nodes. The default is safe in production
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
@@ -48,7 +48,7 @@ pub struct VerifyArgs {
     #[arg(long, value_name = "SIZE[..SIZE]", default_value = "16B..256KiB")]
     size: Sizes,
     /// A request fails when it makes no progress for this long
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = cairn_units::duration)]
     timeout: Duration,
     // Off by default, as it opens a port. Give it when `verify` runs for good, to alert on a wrong
     // answer. No gain was measured, and there is no journal entry.

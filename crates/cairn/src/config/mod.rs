@@ -17,6 +17,7 @@ use cairn_disk::{Interface, Profile};
 use cairn_map::REPLICAS;
 use cairn_net::Credentials;
 use cairn_store::{Geometry, LatencyLimits};
+use cairn_units::{some_capacity, some_duration};
 use serde::Deserialize;
 
 pub use self::draft::{Draft, Setting};
@@ -70,13 +71,18 @@ pub struct Listen {
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Storage {
+    #[serde(deserialize_with = "some_capacity")]
     pub cache_size: Option<ByteSize>,
+    #[serde(deserialize_with = "some_capacity")]
     pub index_cache_size: Option<ByteSize>,
+    #[serde(deserialize_with = "some_capacity")]
     pub transfer_memory: Option<ByteSize>,
     /// Lets formatting make a missing disk as a sparse file, so that no drive is needed. Off by
     /// default, as a missing path may be a drive that has not come up. Set it if the disks are
     /// files. No gain was measured. See `journal/running-a-node.md`.
+    #[serde(deserialize_with = "some_capacity")]
     pub file_size: Option<ByteSize>,
+    #[serde(deserialize_with = "some_capacity")]
     pub extent_size: Option<ByteSize>,
     /// Schedules each disk as a hard disk from the start. Off by default, as that does not suit
     /// flash, and the store can judge by timing its reads. Set it for hard disks: a nearly empty
@@ -100,21 +106,22 @@ pub struct Storage {
 #[serde(deny_unknown_fields, default)]
 pub struct Cluster {
     pub first_nodes: Option<usize>,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "some_duration")]
     pub rebuild_after: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "some_duration")]
     pub seal_every: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "some_duration")]
     pub scrub_every: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "some_duration")]
     pub upload_lifetime: Option<Duration>,
     /// Off by default: see [`Upkeep::scrub_bytes_per_second`].
+    #[serde(deserialize_with = "some_capacity")]
     pub scrub_rate: Option<ByteSize>,
     /// `false` is off by default: see [`cairn_cluster::Config::memory_snapshots`].
     pub memory_snapshots: Option<bool>,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "some_duration")]
     pub get_latency_limit: Option<Duration>,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "some_duration")]
     pub put_latency_limit: Option<Duration>,
 }
 
@@ -129,10 +136,12 @@ impl Config {
 
     /// Relative paths in `text` start from `folder`.
     fn parse(text: &str, folder: &Path) -> Result<Self> {
-        let mut config: Self = serde_path_to_error::deserialize(toml::Deserializer::parse(text)?)
-            .map_err(|error| match error.path().iter().next() {
-            Some(_) => anyhow!("`{}`: {}", error.path(), error.inner().message()),
-            None => anyhow!("{}", error.inner().message()),
+        let document = toml::Deserializer::parse(text).map_err(|it| syntax_error(text, &it))?;
+        let mut config: Self = serde_path_to_error::deserialize(document).map_err(|error| {
+            match error.path().iter().next() {
+                Some(_) => anyhow!("`{}`: {}", error.path(), error.inner().message()),
+                None => anyhow!("{}", error.inner().message()),
+            }
         })?;
         let files = [&mut config.state_dir, &mut config.secret_file, &mut config.admin_token_file];
         let tls = config.tls.iter_mut().flat_map(TlsSettings::paths_mut);
@@ -160,6 +169,12 @@ impl Config {
         self.storage.validate()?;
         self.cluster.validate()?;
         Ok(self.s3.validate()?)
+    }
+
+    /// For a node that is being set up together with `others`.
+    pub fn check_zone_beside(&self, others: &[Self]) -> Result<()> {
+        cairn_map::check_zone(&self.zone, others.iter().map(|it| it.zone.as_str()))
+            .with_context(|| format!("{} cannot be set up", self.name))
     }
 
     /// What depends on the machine, and so cannot be checked where the file is written.
@@ -216,6 +231,15 @@ impl Config {
         set(&mut upkeep.scrub_every, self.cluster.scrub_every);
         upkeep.scrub_bytes_per_second = self.cluster.scrub_rate.map(|rate| rate.0);
         upkeep
+    }
+}
+
+/// Text that is pasted from a page may have blanks and quotes that only look like the plain ones.
+fn syntax_error(text: &str, error: &toml::de::Error) -> anyhow::Error {
+    let found = error.span().and_then(|span| text.get(span.start..)?.chars().next());
+    match found.filter(|it| !it.is_ascii()).map(u32::from) {
+        Some(code) => anyhow!("{error}the character there is U+{code:04X}; type a plain one"),
+        None => anyhow!("{error}"),
     }
 }
 

@@ -34,13 +34,13 @@ pub struct DevArgs {
     #[arg(long, value_name = "M", value_parser = clap::value_parser!(u16).range(1..=256))]
     disks: Option<u16>,
     /// The size of each disk, which is a sparse file [default: 8GiB]
-    #[arg(long, value_name = "S")]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
     disk_size: Option<ByteSize>,
     /// The size of an extent [default: to suit the disk]
-    #[arg(long, value_name = "S")]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
     extent_size: Option<ByteSize>,
     /// Each node's memory for cached object bytes [default: 256MiB]
-    #[arg(long, value_name = "S")]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
     cache_size: Option<ByteSize>,
     /// Node i serves S3 at 127.0.0.(10+i):P, and uses the next two ports too
     #[arg(long, value_name = "P", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(1..=65533))]

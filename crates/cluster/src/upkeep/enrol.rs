@@ -50,13 +50,16 @@ impl Enrolment {
     /// Puts the node in the map, unless its name is there with an address other than `expected`.
     pub async fn propose(&self, follower: &Follower, expected: &str) -> Result<(), ProposeError> {
         let Self { name, zone, address, .. } = self.clone();
-        let (own_name, expected) = (name.clone(), expected.to_owned());
-        let is_unchanged = move |map: &Map| match map.node_named(&own_name) {
-            Some(node) if node.address != expected => Err(Refusal::Overtaken),
-            _ => Ok(()),
+        let (own, expected) = (self.clone(), expected.to_owned());
+        let is_allowed = move |map: &Map| {
+            map.check_zone(&own.name, &own.zone)?;
+            match map.node_named(&own.name) {
+                Some(node) if node.address != expected => Err(Refusal::Overtaken),
+                _ => Ok(()),
+            }
         };
         let change = Change::PutNode { name, zone, address };
-        Ok(follower.propose_together(vec![change], is_unchanged).await??)
+        Ok(follower.propose_together(vec![change], is_allowed).await??)
     }
 }
 

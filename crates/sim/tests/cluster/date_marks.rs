@@ -15,6 +15,7 @@ use futures::future::join_all;
 
 use crate::clocks::*;
 use crate::stage::*;
+use crate::unsafe_layouts::warnings;
 
 /// What a get finds, and judges its conditions by.
 async fn get(stage: &Stage, name: &str) -> Result<Attributes, Error> {
@@ -72,12 +73,6 @@ async fn write(stage: &Stage, name: &str, kind: &str) -> Result<(), Error> {
 const CREATIONS: [&str; 4] = ["put", "put if absent", "completion", "completion if absent"];
 const OVERWRITES: [&str; 5] =
     ["put", "put if present", "completion", "completion if present", "copy onto itself"];
-
-async fn warnings(stage: &Stage) -> usize {
-    let diagnose = async |host: Arc<Host>| host.diagnose().await.warnings;
-    let warnings = stage.machine(READER).perform(diagnose).await.expect("it runs");
-    warnings.iter().filter(|it| it.contains("forget-future-dates")).count()
-}
 
 #[test]
 fn more_deleted_dates_in_the_future_than_a_disk_keeps_move_no_other_key() {
@@ -240,7 +235,7 @@ fn an_operator_is_told_of_a_wild_bound_and_can_clear_it_for_good() {
         for name in many_names("marked").chain([KEY.into()]) {
             stage.client(WRITER).put(&name, 100).await.expect("all are well");
         }
-        assert_eq!(warnings(&stage).await, 3);
+        assert_eq!(warnings(&stage, "forget-future-dates").await, 3);
         let cut = stage.cut(READER, [C]);
         stage.operate(READER, Operation::ForgetFutureDates).await.expect_err("C is away");
         assert!(date_notes(&stage, C).await.iter().any(|(_, it)| it.version.born >= old_ms / 1000));
@@ -252,7 +247,7 @@ fn an_operator_is_told_of_a_wild_bound_and_can_clear_it_for_good() {
         expect_no_mark(&stage, "later-99").await;
         restart_members(&stage).await?;
         expect_no_mark(&stage, "marked-0").await;
-        assert_eq!(warnings(&stage).await, 0);
+        assert_eq!(warnings(&stage, "forget-future-dates").await, 0);
 
         stage.put().await?;
         expect_to_be_told_from(&stage, old_ms).await;
@@ -287,7 +282,7 @@ fn with_right_clocks_no_object_is_marked_and_no_put_waits_however_many_are_delet
         restart_members(&stage).await?;
         stage.client(WRITER).put("last", 100).await.expect("all are well");
         assert_eq!(get(&stage, "last").await.expect("it was put").ambiguous_until_s, None);
-        assert_eq!(warnings(&stage).await, 0);
+        assert_eq!(warnings(&stage, "forget-future-dates").await, 0);
         Ok(())
     });
 }

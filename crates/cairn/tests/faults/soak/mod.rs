@@ -58,7 +58,7 @@ fn soak(nodes: u64) {
     let setting = |name, default: &str| std::env::var(name).unwrap_or(default.into());
     // Off by default. `cargo xtask soak` sets these for `--etcd` and `--hdd`, and says when to.
     let is_set = |name| setting(name, "false") == "true";
-    let duration = humantime::parse_duration(&setting("CAIRN_SOAK_DURATION", "40s")).unwrap();
+    let duration = cairn_units::duration(&setting("CAIRN_SOAK_DURATION", "40s")).unwrap();
     let seed: u64 = setting("CAIRN_SOAK_SEED", "1").parse().unwrap();
     println!("{nodes} nodes: faults for {duration:?}, seed {seed}");
 
