@@ -38,14 +38,25 @@ Three fixes have each brought a new, narrow one: `had_lapsed_when_passed_over` a
 
 Any doubt used to pass once a rebuild had [lost a floor](accepting-after-a-forgotten-floor.md). Now only the one that is cast for that does.
 
+## Acknowledgements on harmed drives
+
+The check of acknowledgements believed that a harmed drive had flushed a write, unless its running store denied it. In an earlier study that left 484 of 627,921 unchecked.
+Asking the twins was tried once, and taken out: it refused `forks` seed 16, where tags were acknowledged while one of the two flushed copies was marked as damaged, its medium having been swapped.
+That [breaks no promise](#a-second-reading-of-2-6-9-and-12-and-of-discarded-bytes). Now a drive counts only if it or its twin shows the version, marked as damaged or not, unless that is the record of a loss.
+`harmed_drives_are_not_believed_to_have_flushed_whatever_is_acknowledged` demands that every seed catches a planted acknowledgement. Before, none did.
+
+## A false alarm about marks
+
+With an earlier study's trial patches, the check of marks failed seed 4 of `an_aborted_upload_that_is_handed_over_late_is_disputed_on_every_member`. A deleted value was being handed over as disputed after a rebuild.
+The check took a disputed value for an answer, unless an operator might have given it up, and so found that the member lacked the delete. But such a member answers with an error.
+
+It passed on other seeds by accident. Once all three members had the disputed value, none counted as knowing of the delete, and the first limit excused it. Seed 4 looked in the moment in which only two had it.
+Now a disputed value counts as "cannot tell" if the registry was rebuilt after the write that it lacks. That write must still have been below a floor.
+`members_that_dispute_a_deleted_value_are_not_taken_to_lack_its_delete` holds the third member back, and fails on 6 seeds of 6 without the change.
+
 ## What is left
 
-Two excuses are removed (1, 3), one is sound (11), and ten are narrowed to what is judged sound. **The check of acknowledgements** still believes that a harmed drive has flushed a write, unless its running store denies it. A campaign counts those apart.
-The test is `known_issue_harmed_drives_are_believed_to_have_flushed_whatever_is_acknowledged`.
-Asking the twins was tried, and is five lines. It agreed with 5,800 acknowledgements, and then refused `forks` seed 16: tags were acknowledged while one of the two flushed copies was marked as damaged, its medium having been swapped.
-That [breaks no promise](#a-second-reading-of-2-6-9-and-12-and-of-discarded-bytes), so the change was too strict, and was taken out.
-
-These are not checked either:
+Two excuses are removed (1, 3), one is sound (11), and ten are narrowed to what is judged sound. These are not checked:
 
 - The intact blocks of a salvaged value that has itself rotted, and blocks that make a whole only with a lost disk's (7).
 - That a salvaged value which only one member lists is served (12). No run of 56,000 with thick faults ended so.
