@@ -68,14 +68,25 @@ Such a round costs one more read of the registry. The note takes the place of on
 
 Attacked: full disks write these notes, and serve after an upgrade and a rebuild (`full_disks_note_their_floors_and_serve_after_an_upgrade_and_a_rebuild`).
 
+## No disk has a note
+
+The value still returned if an earlier release had dropped the tombstone, and the registry and all folders were lost before any member had opened under this one.
+
+An earlier release kept only the last rise of any floor. A first attempt took that for the floor of each partition of which the disk has a key. It mended the scene, and was undone, as it puts live objects in dispute with every disk healthy.
+No rule can tell the two apart. In one run, A misses a delete and the others drop its tombstone. In the other, nothing deletes the key: the partition splits, the key's half moves to A and two new disks,
+which are destroyed, and the rest drop tombstones of the other half. The saved maps know of neither, and the disks are left with the same keys and the same last rise.
+
+But an error is right in both runs, so the rule is back. Such a disk *presumes* its last rise to be the floor wherever it has a key or a seat, unless the rebuilt map knows of that rise (`FloorNotes::presume`).
+A presumed floor is a note of its own kind, also when it is passed on. It disputes what the disk lacks, and never shows the disk to be settled: that would have values dropped on the word of a member that had begun to forget them.
+
+`no_deleted_value_returns_though_no_disk_has_noted_the_forgotten_floor` and the two scenes after it fail on 6 seeds of 6 without the rule.
+`a_floor_that_no_disk_has_noted_costs_no_live_object_though_it_may_put_it_in_dispute` used to demand that every object is served. It now allows a dispute, and then demands the right value as possibly stale, and a put that is served.
+
+The cost is one pass over the index when such a disk first opens after such a rebuild, and needless disputes: up to all older objects of a partition that the disk had left.
+
 ## What is left
 
-The value still returns if an earlier release dropped the tombstone, and the registry and all folders were lost before any member had opened under this one.
-`known_issue_a_deleted_value_returns_if_no_disk_has_noted_the_forgotten_floor` shows it.
+The value still returns if none of the disks that knew of the delete has a seat in the rebuilt map, or any key of the partition, not even a tombstone. Nothing then shows that they were ever in it.
+`known_issue_a_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_key` shows it.
 
-An earlier release kept only the last rise of any floor. The attempt was to take that for the floor of each partition of which the disk has a key. It mends that scene, and was undone, as it
-puts live objects in dispute for good with every disk healthy: `a_floor_that_no_disk_has_noted_puts_no_live_object_in_dispute` fails with it.
-
-No rule can tell the two apart. In one run, A misses a delete and the others drop its tombstone. In the other, nothing deletes the key: the partition splits, the key's half moves to A and two new disks,
-which are destroyed, and the rest drop tombstones of the other half. The saved maps know of neither, and the disks are left with the same keys and the same last rise. In the second run A is the survivor, and must be served.
-The only safe answer for both is the doubt, which stands until an operator ends it.
+To presume the floor in every partition would close that. It was not built: in a cluster of more than three disks, some disk lacks each object, so every object from before the rise would be disputed, and no command settles them all.

@@ -8,6 +8,9 @@
 //! That holds within one history, and a version does not name its history. So a value that a witness
 //! lacks is never dropped on its word. It is kept as [disputed](Version::disputed).
 //!
+//! An earlier release kept no such notes, but only the last rise of any floor. If a rebuild has cost
+//! the map that rise, the disk *presumes* it to be the floor of each partition that it may have been in.
+//!
 //! Notes are kept in tombstones, as those can be written to a full disk.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +22,7 @@ use futures::future::try_join_all;
 use parking_lot::RwLock;
 use tokio::sync::OnceCell;
 
+use super::Catalog;
 use crate::floors::{Floors, piece_of, whole_of};
 use crate::{Node, key};
 
@@ -30,6 +34,8 @@ enum Note {
     /// The disk has had a round that may make it a settled member, and has not left since.
     Kept,
     Settled(Epoch),
+    /// The disk may have settled any floor up to this one, or none.
+    Presumed(Epoch),
     /// The disk began to forget the partition while the map had this stamp for it.
     Left {
         stamp: u64,
@@ -66,9 +72,13 @@ impl Table {
 
     fn floor(&self, piece: PartitionId) -> Epoch {
         match self.notes.get(&piece) {
-            Some(&Note::Settled(floor)) => floor,
+            Some(&(Note::Settled(floor) | Note::Presumed(floor))) => floor,
             _ => Epoch(0),
         }
+    }
+
+    fn is_presumed(&self, piece: PartitionId) -> bool {
+        matches!(self.notes.get(&piece), Some(Note::Presumed(_)))
     }
 
     /// The notes that `floors`, which are of `count` partitions, would raise.
@@ -76,11 +86,12 @@ impl Table {
         &self,
         count: u32,
         floors: impl IntoIterator<Item = (PartitionId, Epoch)>,
+        note: fn(Epoch) -> Note,
     ) -> Vec<(PartitionId, Note)> {
         let pieces = (floors.into_iter())
             .flat_map(|(id, floor)| self.pieces(count, id).map(move |piece| (piece, floor)));
         let risen = pieces.filter(|&(piece, floor)| self.floor(piece) < floor);
-        risen.map(|(piece, floor)| (piece, Note::Settled(floor))).collect()
+        risen.map(|(piece, floor)| (piece, note(floor))).collect()
     }
 
     /// Whether the disk has settled a floor of partition `id` of `map`, or has left that since `map`
@@ -126,12 +137,57 @@ impl FloorNotes {
         };
         let settled = map.partitions_of(disk).filter(|&(id, _)| is_settled(id));
         let floors = settled.map(|(id, partition)| (id, partition.floor)).collect();
-        self.raise(Floors { partition_count: map.partition_count(), floors }).await
+        let (partition_count, presumed) = (map.partition_count(), BTreeSet::new());
+        self.raise(Floors { partition_count, floors, presumed }).await
     }
 
-    /// The disk must have all that was born below `floors`. None of its notes is lowered.
-    pub async fn raise(&self, Floors { partition_count, floors }: Floors) -> Result<(), Error> {
-        self.write(partition_count, |table| table.risen(partition_count, floors)).await
+    /// The disk must have all that was born below those of `floors` that are not presumed. None of its
+    /// notes is lowered.
+    pub async fn raise(&self, floors: Floors) -> Result<(), Error> {
+        let Floors { partition_count: count, floors, presumed } = floors;
+        let (presumed, settled): (Vec<_>, _) =
+            floors.into_iter().partition(|(id, _)| presumed.contains(id));
+        self.write(count, |table| {
+            let mut notes = table.risen(count, presumed, Note::Presumed);
+            // That the disk has left is known, and must not give way to a guess.
+            notes.retain(|(it, _)| !matches!(table.notes.get(it), Some(Note::Left { .. })));
+            notes.extend(table.risen(count, settled, Note::Settled));
+            notes
+        })
+        .await
+    }
+
+    /// What stands in for the notes of a `disk` that an earlier release ran last: its last rise, if a
+    /// rebuild may have cost `map` that, wherever it has a key or a seat.
+    pub async fn presume(&self, map: &Map, disk: DiskId) -> Result<Floors, Error> {
+        let rose_at = Catalog::new(self.node.clone(), self.store.clone()).noted_floor().await?;
+        let since = rose_at..map.rebuilt_at();
+        let is_known = || map.partitions().any(|(_, it)| since.contains(&it.floor_rose_at));
+        let mut presumed = BTreeSet::new();
+        if rose_at > Epoch(0) && !since.is_empty() && !is_known() {
+            let all = BTreeSet::from_iter(map.partitions().map(|(id, _)| id));
+            presumed = &all - &self.without_keys(map, all.clone()).await?;
+            presumed.extend(map.disk(disk).into_iter().flat_map(|it| it.partitions.iter()));
+        }
+        let floors = presumed.iter().map(|&id| (id, rose_at)).collect();
+        Ok(Floors { partition_count: map.partition_count(), floors, presumed })
+    }
+
+    /// Those of `partitions` of which the disk has no key.
+    async fn without_keys(
+        &self,
+        map: &Map,
+        mut partitions: BTreeSet<PartitionId>,
+    ) -> Result<BTreeSet<PartitionId>, Error> {
+        let mut next = Some(Key::new());
+        while let Some(start) = next.filter(|_| !partitions.is_empty()) {
+            let page = self.store.scan_readable(start, None, PAGE_ENTRIES).await?;
+            for id in page.entries.iter().filter_map(|(key, _)| key::partition(map, key)) {
+                partitions.remove(&id);
+            }
+            next = page.next;
+        }
+        Ok(partitions)
     }
 
     /// Comes before the rounds are recorded that make `disk` a settled member. It has not copied the
@@ -143,7 +199,8 @@ impl FloorNotes {
             // In its turn, or it could replace the note that a cancelled move has made it leave.
             let latest = self.node.map();
             let ids = rounds.iter().filter(|it| latest.stands(disk, it)).map(|it| it.partition);
-            table.risen(count, ids.filter_map(|id| Some((id, map.partition(id)?.floor))))
+            let floors = ids.filter_map(|id| Some((id, map.partition(id)?.floor)));
+            table.risen(count, floors, Note::Settled)
         })
         .await
     }
@@ -188,7 +245,8 @@ impl FloorNotes {
         for (id, partition) in map.partitions_of(disk) {
             if map.settled_members(id).any(|it| it == disk.id) {
                 let table = table.read();
-                let has_note = table.pieces(count, id).any(|it| table.notes.contains_key(&it));
+                let is_noted = |it| table.notes.contains_key(&it) && !table.is_presumed(it);
+                let has_note = table.pieces(count, id).any(is_noted);
                 if table.is_settled(map, disk, id) == Some(false) {
                     left.push(id);
                 } else if !has_note && found > disk.stamp && partition.floor > Epoch(0) {
@@ -197,15 +255,7 @@ impl FloorNotes {
             }
         }
         // An earlier release left with no note. All that shows it then is that no key is left.
-        let mut next = Some(Key::new());
-        while let Some(start) = next.filter(|_| !unnoted.is_empty()) {
-            let page = self.store.scan_readable(start, None, PAGE_ENTRIES).await?;
-            for id in page.entries.iter().filter_map(|(key, _)| key::partition(map, key)) {
-                unnoted.remove(&id);
-            }
-            next = page.next;
-        }
-        left.extend(unnoted);
+        left.extend(self.without_keys(map, unnoted).await?);
         Ok(left)
     }
 
@@ -234,7 +284,9 @@ impl FloorNotes {
     pub async fn forgotten(&self, map: &Map) -> Result<Floors, Error> {
         let table = self.table(map.partition_count()).await?.read();
         let floors = table.notes.keys().filter_map(|&it| Some((it, table.forgotten(map, it)?)));
-        Ok(Floors { partition_count: table.partition_count, floors: floors.collect() })
+        let floors = BTreeMap::from_iter(floors);
+        let presumed = floors.keys().copied().filter(|&it| table.is_presumed(it)).collect();
+        Ok(Floors { partition_count: table.partition_count, floors, presumed })
     }
 
     /// What gives the version under which the disk is to store a copy of a value.
@@ -285,6 +337,7 @@ impl FloorNotes {
             let (counter, writer, step) = match note {
                 Note::Kept => (0, 0, 1),
                 Note::Settled(floor) => (floor.0, 0, 0),
+                Note::Presumed(floor) => (floor.0, 0, 2),
                 Note::Left { stamp } => (0, stamp, 0),
             };
             let key = key::local(&[PREFIX, &count.to_be_bytes(), &id.0.to_be_bytes()].concat());
@@ -313,6 +366,7 @@ impl FloorNotes {
             let (count, id) = (u32::from_be_bytes(count), u32::from_be_bytes(id));
             let note = match stat.version {
                 Version { step: 1, .. } => Note::Kept,
+                Version { step: 2, counter: floor, .. } => Note::Presumed(Epoch(floor)),
                 Version { counter: 0, writer: stamp, .. } => Note::Left { stamp },
                 Version { counter: floor, .. } => Note::Settled(Epoch(floor)),
             };

@@ -377,8 +377,7 @@ fn one_witness_among_disks_with_no_notes_is_enough() {
 }
 
 #[test]
-#[should_panic(expected = "the deleted value is back")]
-fn known_issue_a_deleted_value_returns_if_no_disk_has_noted_the_forgotten_floor() {
+fn no_deleted_value_returns_though_no_disk_has_noted_the_forgotten_floor() {
     holds(async |stage| {
         let kept = prepare(&stage, 1).await?;
         let folders = delete_without_a(&stage).await?;
@@ -386,6 +385,80 @@ fn known_issue_a_deleted_value_returns_if_no_disk_has_noted_the_forgotten_floor(
         rebuild_from(&stage, &folders).await?;
         accept(&stage).await?;
         until_served(&stage, KEPT, kept).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+/// Until the last tombstone of the partition is dropped.
+async fn until_only_objects_are_on(stage: &Stage, nodes: &[NodeId]) -> Played {
+    let has_tombstones = |&node: &NodeId| {
+        let (map, autopsy) = (stage.map(), stage.machine(node).drives()[0].contents().autopsy());
+        autopsy
+            .entries
+            .iter()
+            .any(|(key, it)| it.object.is_none() && key::partition(&map, key).is_some())
+    };
+    until("no tombstone is left", || !nodes.iter().any(has_tombstones)).await
+}
+
+/// The partition is empty after the delete, so only their seats show what the members may have known.
+#[test]
+fn nor_if_the_members_that_have_no_notes_have_no_keys_either() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
+        let folders = delete_without_a(&stage).await?;
+        until_only_objects_are_on(&stage, &[B, C, D]).await?;
+        erase_floor_notes(&stage, &[B, C, D]).await;
+        rebuild_from(&stage, &folders).await?;
+        accept(&stage).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+/// A, B and C are the members in the rebuilt map, and all have the deleted value. It has heard of the
+/// disks that took their seats, or it has not.
+async fn delete_without_the_members(stage: &Stage, are_known: bool) -> Played {
+    let spares = Vec::from_iter((0..3).map(|_| stage.add_machine(usize::from(are_known))));
+    spares.iter().for_each(|machine| machine.start());
+    until("they serve", || spares.iter().all(|it| it.host().is_some())).await?;
+    let have_disks = || spares.iter().all(|it| !it.replicas().is_empty());
+    until("they have disks", || !are_known || have_disks()).await?;
+    stage.until_whole().await?;
+    let folders = folders(stage).await;
+    spares.iter().filter(|_| !are_known).for_each(|machine| machine.add_drive());
+    until("they have disks", have_disks).await?;
+    let unasked = [A, B, C].map(|node| stage.hold(node, [A, B, C, D, E, F], "LookUp"));
+    let members = stage.holders(KEY);
+    stage.order(Operation::Drain(members.clone())).await?;
+    until("they have left", || stage.holders(KEY).iter().all(|it| !members.contains(it))).await?;
+    delete_without_trace(stage).await?;
+    until_only_objects_are_on(stage, &[D, E, F]).await?;
+    erase_floor_notes(stage, &[D, E, F]).await;
+    go_back(stage, State::default(), &folders);
+    drop(unasked);
+    rebuild_from(stage, &folders).await?;
+    accept(stage).await
+}
+
+#[test]
+fn nor_if_the_disks_that_have_no_notes_have_no_seats_in_the_rebuilt_map() {
+    for are_known in [true, false] {
+        holds(async move |stage| {
+            let kept = prepare(&stage, 0).await?;
+            delete_without_the_members(&stage, are_known).await?;
+            until_served(&stage, KEPT, kept).await?;
+            expect_disputed(&stage, KEY).await
+        });
+    }
+}
+
+/// Nothing shows that those disks were ever in the partition.
+#[test]
+#[should_panic(expected = "the deleted value is back")]
+fn known_issue_a_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_key() {
+    holds(async |stage| {
+        delete_without_the_members(&stage, true).await?;
         expect_disputed(&stage, KEY).await
     });
 }
@@ -836,8 +909,23 @@ fn nothing_that_depends_on_a_disputed_value_takes_effect() {
 /// Only C is a witness, and the completion does not reach it.
 #[test]
 fn an_aborted_upload_that_is_handed_over_late_is_disputed_on_every_member() {
+    hand_over_an_aborted_upload(false);
+}
+
+/// A also brings the deleted value of [`KEY`]. For a while B and D have that as disputed, and C has nothing.
+#[test]
+fn members_that_dispute_a_deleted_value_are_not_taken_to_lack_its_delete() {
+    hand_over_an_aborted_upload(true);
+}
+
+fn is_commit_of_key_to_c(message: &Message) -> bool {
+    let is_it = |text: String| text.starts_with("Commit") && text.contains("\\0\\0key\"");
+    (message.from, message.to) == (A, C) && is_it((message.text)())
+}
+
+fn hand_over_an_aborted_upload(is_c_late: bool) {
     let for_long = |layout: &mut Layout| layout.config.upload_lifetime = ms(3_600_000);
-    holds_with(for_long, async |stage| {
+    holds_with(for_long, async move |stage| {
         let (kept, client) = (prepare(&stage, 1).await?, stage.client(WRITER));
         let mut upload = client.create_upload("upload", 100).await.expect("all are well");
         client.put_part(&mut upload, 100).await.expect("all are well");
@@ -851,12 +939,21 @@ fn an_aborted_upload_that_is_handed_over_late_is_disputed_on_every_member() {
         stage.machines().iter().filter(|it| it.id != A).for_each(|machine| machine.start());
         let without = vec![Machine::name(A)];
         stage.order(Operation::RebuildRegistry { without, with: Vec::new() }).await?;
-        let votes = || stage.map().members(PARTITION).unwrap().disks.iter().all(|it| it.votes);
+        let votes = || {
+            stage.map().members(PARTITION).expect("it is placed").disks.iter().all(|it| it.votes)
+        };
         until("the members vote", votes).await?;
         let no_rounds = [B, D].map(|node| stage.hold_change(node, "FinishRound"));
         accept(&stage).await?;
         let no_merges = [B, D].map(|node| stage.hold_rounds(node));
         stage.machine(A).start();
+        if is_c_late {
+            let (late, _no_copies) =
+                (stage.network.hold(is_commit_of_key_to_c), stage.hold_rounds(C));
+            stage.until_caught(&late, 1).await?;
+            sleep(ms(300)).await;
+            late.release();
+        }
         until("it has handed over", || stage.disk(A).leftover.is_empty()).await?;
         let cut = stage.cut(WRITER, [C]);
         assert_eq!(client.complete(upload).await, Err(Error::PossiblyStale));
@@ -1204,7 +1301,7 @@ fn a_disputed_copy_with_a_gap_leaves_a_record_of_its_loss_and_its_scraps() {
 /// A has kept one half of the partition, and has dropped tombstones of it. So all that an earlier
 /// release has left on it would fit a disk that knows the other half to be deleted.
 #[test]
-fn a_floor_that_no_disk_has_noted_puts_no_live_object_in_dispute() {
+fn a_floor_that_no_disk_has_noted_costs_no_live_object_though_it_may_put_it_in_dispute() {
     holds(async |stage| {
         prepare(&stage, 1).await?;
         let mut values = Vec::new();
@@ -1227,7 +1324,12 @@ fn a_floor_that_no_disk_has_noted_puts_no_live_object_in_dispute() {
         erase_floor_notes(&stage, &[A, B, C, D]).await;
         rebuild_from(&stage, &folders).await?;
         accept(&stage).await?;
-        for (value, name) in values {
+        stage.until_whole().await?;
+        for (mut value, name) in values {
+            if stage.client(READER).get(&name).await == Err(Error::PossiblyStale) {
+                assert_eq!(stage.client(READER).get_salvaged(&name).await, Ok(Some(value)));
+                value = put(&stage, &name).await?;
+            }
             until_served(&stage, &name, value).await?;
         }
         Ok(())
