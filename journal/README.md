@@ -27,6 +27,7 @@ that passed all its tests could still lose data.
 | Entry | Outcome |
 |---|---|
 | [Keeping the last copy](keeping-the-last-copy.md) | An old disk catches up and is not erased, keys are handed over before they are forgotten, and no timer decides an answer. Some cases are [still open](keeping-the-last-copy.md#a-machine-that-is-turned-back-with-its-memory). |
+| [Keeping what could not be sent](keeping-what-could-not-be-sent.md) | A copy that a hand-over had to send, and could not read, stays. A guess at which copies matter had missed five cases. |
 | [Hearing the third member](hearing-the-third-member.md) | A read hears all three members or the registry, unless machines cannot be restored with their memory. |
 | [Noting each flush](noting-each-flush.md) | A node flushes its note of a disk's flush count before it answers, so that a lost last commit is always noticed. It costs small objects on flash 9%. |
 | [Marks and rounds](marks-and-rounds.md) | Marks belong to disks, and one kind of round, which only pulls, does all catching up and rebuilding. **Overturned** in part: [promotion is gone, old disks stay members, and one missed write marks one partition](keeping-the-last-copy.md). |

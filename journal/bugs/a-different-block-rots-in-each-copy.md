@@ -56,7 +56,7 @@ The scraps of a put that failed and rotted stay until the key is written or the 
 Attacked: three holes, all mended. The tests are in `handing_over.rs`, and the last in `pieces.rs`.
 
 - A part of an open upload left no scraps, and lost disks were no longer asked. So two lost disks with a gap each erased an acknowledged part. Parts now have scraps, under a kind of key of their own (`lost_disks_pool_the_blocks_of_a_part_…`).
-- For a write that at most one member lists, only the answer of the last member counted. So one full member could block the hand-over, and one member with the pieces was enough to erase the copy. It now takes any two (`a_damaged_copy_goes_once_two_members_…`).
+- For a write that at most one member lists, only the answer of the last member counted. So one full member could block the hand-over, and one member with the pieces was enough to erase the copy. It now takes any two (`a_damaged_failed_put_goes_once_two_members_…`).
 - Two conditional writes on one value could leave scraps with the same key and version, and other bytes. A repair could then have mixed them. The key now depends on the attributes too. Only the keys were compared; the mixing was not staged.
 
 Scraps also let a copy get round [a withheld put](a-put-is-shown-and-then-made-void.md#another-disk-had-the-put-too).

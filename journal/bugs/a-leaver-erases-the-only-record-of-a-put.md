@@ -31,3 +31,7 @@ To keep the entry until the members have every write would not do: the roll call
 
 A put that had really failed, and has rotted on such a disk, makes its key give errors until it is written again. The value before it is kept as a salvaged value.
 The protocol has a new kind of body, `Source::Lost`.
+
+## Later
+
+The record was still forgotten while [just one member listed it](../keeping-what-could-not-be-sent.md#the-record-of-a-loss). Now only the members that lack the write can vouch that it failed.

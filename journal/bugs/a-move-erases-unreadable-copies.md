@@ -44,16 +44,13 @@ The simulated operator ends such a wait only if an autopsy shows its cause, so a
 `cluster` seed 37044732050207 met that wait: such a disk came back under a successor that had not yet opened. The node named its need of a blank drive, but the simulated operator looked only while a partition had a trouble.
 It now looks while any disk does not serve (`a_successor_that_has_not_opened_waits_for_a_blank_drive_if_a_kept_copy_comes_back`).
 
+## Values that no member lists
+
+Only a value that some member listed was kept in this way. So a copy was still erased if a later put had replaced it and had no good copy left, or if an operator had accepted its loss while its disk was out of reach.
+Now [whatever a hand-over had to send, and could not read, stays](../keeping-what-could-not-be-sent.md). The tests are in `crates/sim/tests/cluster/unsent_copies.rs`.
+
 ## What is left
 
 **Members without a quorum may wait for such a disk**, and their partition gives errors meanwhile. They go by the map, which does not tell a disk that has handed over from one that has forgotten.
 So does a roll call, if the rebuilt map does not know that the disk ever had the partition: it could be given a seat there while it has the old copy. That was read in the code, and not staged.
 `status` names the disk. To `declare-lost` it ends the wait, and erases no such copy. The test is `known_issue_members_without_a_quorum_wait_for_a_disk_that_keeps_an_unreadable_copy`.
-
-**Only a value that some member lists is kept in this way.** So in two cases a copy is still erased if it cannot be read just then, where a readable one is kept for a read that takes "possibly stale".
-Both break the rule that nothing is erased which may be the last copy. No fix has been tried, for lack of time. The disk would have to keep the copy until the members have it as salvaged or disputed, and more drains would wait.
-
-| Case | What [is promised](../../docs/promises.md#where-data-that-exists-is-answered-with-an-error) | Test |
-|---|---|---|
-| A later put has replaced it, and has no good copy left | The value before such a put is kept. | `known_issue_an_unreadable_copy_is_erased_though_the_put_that_replaced_it_has_rotted` |
-| An operator accepted its loss while its disk was out of reach | The objects that only such a disk has are disputed. | `known_issue_an_unreadable_copy_is_erased_after_its_loss_was_accepted` |

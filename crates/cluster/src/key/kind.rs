@@ -88,8 +88,8 @@ properties! {
     /// If an operator has given its write up, a disk that returns with it hands it over as disputed.
     can_be_given_up         [yes    -      -    -       yes  -     -     -        ]
 
-    /// A disk that leaves keeps a copy that it cannot read, in case the fault passes.
-    is_kept_if_unreadable   [yes    -      yes  -       yes  -     -     -        ]
+    /// A disk keeps a copy that it must hand over and cannot read, in case the fault passes.
+    is_kept_if_unreadable   [yes    -      yes  yes     yes  -     -     -        ]
 
     /// Of two writes, the one that was born later came later. Salvaged values keep old versions.
     is_ordered_by_birth     [yes    yes    yes  -       yes  yes   yes   yes      ]

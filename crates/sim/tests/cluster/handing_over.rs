@@ -215,7 +215,7 @@ pub fn places_of(stage: &Stage, drive: &Drive, name: &str, offsets: &[usize]) ->
     places_in(stage, drive, &stage.store_key(name), offsets)
 }
 
-fn places_in(stage: &Stage, drive: &Drive, key: &Key, offsets: &[usize]) -> Vec<u64> {
+pub fn places_in(stage: &Stage, drive: &Drive, key: &Key, offsets: &[usize]) -> Vec<u64> {
     let (_, body) = drive.contents().autopsy().read(key).expect("it is good");
     let image = drive.disk().peek(0, stage.layout.geometry.disk_bytes as usize);
     let is_hit = |it: &[u8]| offsets.iter().any(|&offset| it == &body[offset..][..32]);
@@ -485,35 +485,6 @@ fn scraps_go_when_their_object_is_deleted_or_put_again_and_keep_no_bucket_from_b
                 stage.client(WRITER).remove_bucket().await.expect("it is empty");
             }
             until_no_scrap_is_at(&stage, C).await
-        });
-    }
-}
-
-/// No member lists A's write. As for a whole copy, it takes two members with room, and any two.
-#[test]
-fn a_damaged_copy_goes_once_two_members_have_its_pieces_whichever_is_full() {
-    for full in [&[B][..], &[C], &[D], &[B, C], &[B, D], &[C, D]] {
-        holds_uncached(async move |stage| {
-            stage.add_newcomer().await?;
-            let _lost = fail_a_put(&stage, [B, C]).await;
-            let away = stage.isolate(A);
-            replace_a(&stage).await?;
-            rot_byte(&stage, &[A], 100).await;
-            for &node in full {
-                fill(&stage, node, 0).await;
-            }
-            drop(away);
-            sleep(ms(5000)).await;
-            let has_gone = stage.machine(A).drives()[0]
-                .contents()
-                .autopsy()
-                .stat(&stage.store_key(KEY))
-                .is_none_or(|it| it.size_bytes() != 200);
-            assert_eq!(has_gone, full.len() == 1, "{full:?} are full");
-            for &node in full {
-                unfill(&stage, node).await;
-            }
-            Ok(())
         });
     }
 }

@@ -14,8 +14,12 @@ use crate::upkeep::Host;
 
 impl ServingDisk {
     pub async fn last_heard(&self) -> Result<Epoch, Error> {
-        Ok(Epoch(self.replica.store.stat(key()).await?.map_or(0, |it| it.version.epoch)))
+        last_heard(&self.replica.store).await
     }
+}
+
+pub(super) async fn last_heard(store: &Handle) -> Result<Epoch, Error> {
+    Ok(Epoch(store.stat(key()).await?.map_or(0, |it| it.version.epoch)))
 }
 
 /// Gives a first note to a disk that is new, or was last run by a release that kept none. With no note it

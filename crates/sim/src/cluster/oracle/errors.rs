@@ -195,7 +195,7 @@ fn may_be_gone(world: &World, key: &Key, version: Version) -> bool {
 
 /// Whether `version` is from before a doubt of its partition that an operator has accepted, and a floor
 /// has risen there since.
-pub(super) fn may_have_been_given_up(world: &World, key: &Key, version: Version) -> bool {
+pub fn may_have_been_given_up(world: &World, key: &Key, version: Version) -> bool {
     let mut accepted_at = None;
     world.registry.revisions().array_windows().any(|[before, after]| {
         let Some(id) = key::partition(&before.map, key) else { return false };

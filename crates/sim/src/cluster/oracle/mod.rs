@@ -20,7 +20,7 @@ pub use copies::Timelines;
 pub use endings::{Ending, Endings};
 pub use errors::{
     harmed_drives_of, has_value_set_aside, is_beyond_repair, is_rightly_disputed,
-    is_rightly_doubted, may_be_in_doubt, was_buried,
+    is_rightly_doubted, may_be_in_doubt, may_have_been_given_up, was_buried,
 };
 pub use flushed::check_acknowledgement;
 pub use history::History;
