@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
 
+mod date_marks;
 #[path = "../harness/mod.rs"]
 mod harness;
 
@@ -92,6 +93,11 @@ fn a_cluster_that_d2576b7_wrote_is_served_whole_whether_it_was_stopped_or_killed
 #[test]
 fn objects_can_be_tagged() {
     run("tags", &cluster(&[]));
+}
+
+#[test]
+fn a_bucket_has_tags() {
+    run("bucket_tags", &cluster(&[]));
 }
 
 #[test]
