@@ -17,6 +17,7 @@ use crate::handing_over::{places_of, scraps_at};
 use crate::old_copies::delete_without_trace;
 use crate::returning_disks::rot_metadata_at;
 use crate::stage::*;
+use crate::two_histories::{diverged, expect_divergence, give_up_the_diverged};
 
 const E: NodeId = NodeId(7);
 const F: NodeId = NodeId(8);
@@ -517,7 +518,8 @@ fn a_disk_notes_the_floor_before_it_takes_a_seat() {
 }
 
 /// The registry is turned back with its memory, so it uses the epochs below the forgotten floor again.
-/// The witnesses lack what is written then, just as if it had been deleted.
+/// The witnesses lack what is written then, just as if it had been deleted. Either side may be admitted
+/// first, and the other then diverges.
 #[test]
 fn a_write_of_a_second_history_that_lies_below_a_forgotten_floor_is_not_erased() {
     holds(async |stage| {
@@ -539,13 +541,24 @@ fn a_write_of_a_second_history_that_lies_below_a_forgotten_floor_is_not_erased()
         let second = put(&stage, "second").await?;
         assert!(stage.map().epoch() < floor && stage.machine(E).host().is_none());
 
-        rebuild_from(&stage, &folders).await?;
-        assert!(stage.machine(F).host().is_some());
-        accept(&stage).await?;
+        go_back(&stage, State::default(), &folders);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        until("three have diverged", || diverged(&stage).len() == 3).await?;
+        let is_second_kept = diverged(&stage).contains(&D);
+        expect_divergence(&stage, if is_second_kept { &[D, E, F] } else { &[A, B, C] }).await?;
+        assert!(stage.client(READER).hanging_up_after(ms(2000)).get("second").await.is_err());
+        for node in [A, B, C] {
+            let autopsy = stage.machine(node).drives()[0].contents().autopsy();
+            let exported = autopsy.read(&stage.store_key("second")).map(|(_, body)| body);
+            assert_eq!(exported, Some(second.bytes(0..second.size_bytes).to_vec()));
+        }
+        give_up_the_diverged(&stage).await?;
         until_served(&stage, KEPT, kept).await?;
-        expect_disputed(&stage, KEY).await?;
-        expect_disputed(&stage, "second").await?;
-        assert_eq!(stage.client(READER).get_salvaged("second").await, Ok(Some(second)));
+        if is_second_kept {
+            return until_served(&stage, "second", second).await;
+        }
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
         Ok(())
     });
 }

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use cairn_bench::history::Condition;
-use cairn_cluster::{Error, Operation, key};
+use cairn_cluster::{Error, Operation, OperationError, key};
 use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId, Rule};
 use cairn_sim::Violation;
@@ -129,7 +129,7 @@ async fn put_at_once(stage: &Stage) -> Result<Value, Violation> {
     Ok(acknowledged.get().expect("it was just set"))
 }
 
-fn diverged(stage: &Stage) -> Vec<NodeId> {
+pub fn diverged(stage: &Stage) -> Vec<NodeId> {
     let machines = stage.machines().into_iter();
     machines.filter(|it| !it.diverged_slots().is_empty()).map(|it| it.id).collect()
 }
@@ -149,7 +149,7 @@ async fn rebuild(stage: &Stage, operation: Operation) -> Played {
 
 /// Until an operator has chosen, [`KEY`] gives errors, the disks of `nodes` keep what they had, and the
 /// status says what to do.
-async fn expect_divergence(stage: &Stage, nodes: &[NodeId]) -> Played {
+pub async fn expect_divergence(stage: &Stage, nodes: &[NodeId]) -> Played {
     let found = stage.client(READER).hanging_up_after(ms(2000)).get(KEY).await;
     if found.is_ok() {
         return Err(Violation(format!("two histories were merged, and a get gives {found:?}")));
@@ -163,7 +163,7 @@ async fn expect_divergence(stage: &Stage, nodes: &[NodeId]) -> Played {
 }
 
 /// Takes the diverged disks out, and accepts what the others have.
-async fn give_up_the_diverged(stage: &Stage) -> Played {
+pub async fn give_up_the_diverged(stage: &Stage) -> Played {
     for node in diverged(stage) {
         let map = stage.map();
         let own = map.node_named(&format!("n{}", node.0)).into_iter().flat_map(|it| &it.disks);
@@ -408,7 +408,7 @@ fn a_put_that_changed_no_map_undoes_no_later_conditional_one() {
         holds_uncached(async move |stage| {
             let (old, backup) =
                 (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
-            stage.put().await?;
+            let lost = put_at_once(&stage).await?;
             let after = backup.registry.head().expect("it has a log");
             stage
                 .registry
@@ -424,7 +424,8 @@ fn a_put_that_changed_no_map_undoes_no_later_conditional_one() {
             sleep(ms(5000)).await;
             let writer = stage.client(WRITER).hanging_up_after(ms(2000));
             let later = writer.put_if(KEY, 300, Condition::Is(old.id)).await;
-            eprintln!("LATER {is_declared_lost} {is_rebuilt} {}", later.is_ok());
+            // Members that have restarted ask the third for failed puts, unless it is lost.
+            assert_eq!(later.is_ok(), is_declared_lost);
             if is_rebuilt {
                 stage.registry.restore(State::default());
             }
@@ -434,7 +435,7 @@ fn a_put_that_changed_no_map_undoes_no_later_conditional_one() {
             }
             match later {
                 Ok(later) => expect_to_stay(&stage, later).await,
-                Err(_) => Ok(()),
+                Err(_) => expect_to_stay(&stage, lost).await,
             }
         });
     }
@@ -472,6 +473,8 @@ fn an_operator_can_keep_the_side_that_has_diverged() {
             rebuild(&stage, REBUILD).await?;
             expect_divergence(&stage, &[B, C]).await?;
             assert!(troubles(&stage).await.contains("To keep its side instead, stop the nodes"));
+            let refusal = OperationError::RegistryIsSound.to_string();
+            assert_eq!(stage.operate(READER, REBUILD).await, Err(refusal));
 
             stage.machine(A).stop().await;
             let (without, with) = (vec!["n1".into()], Vec::new());
