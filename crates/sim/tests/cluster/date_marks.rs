@@ -291,7 +291,7 @@ fn with_right_clocks_no_object_is_marked_and_no_put_waits_however_many_are_delet
 #[test]
 fn in_random_runs_no_object_passes_for_an_earlier_one_of_its_name() {
     holds(async |stage| {
-        // Each earlier object's date, and when its write began.
+        // Each earlier object's date, and when its write was answered. It may have waited long.
         let mut earlier = BTreeMap::<_, Vec<_>>::new();
         for turn in 0..150 {
             if turn % 30 == 0 {
@@ -318,15 +318,16 @@ fn in_random_runs_no_object_passes_for_an_earlier_one_of_its_name() {
             }
             let kind = dice::pick(CREATIONS.into_iter().chain(OVERWRITES)).expect("there are some");
             let written = write(&stage, name, kind).await;
+            let ended = now();
             drop(cut);
             let (Ok(()), Ok(new)) = (written, get(&stage, name).await) else { continue };
             let earlier = earlier.entry(name).or_default();
-            for &(old_s, old_began) in earlier.iter() {
-                let may_share = old_s == new.modified_ms / 1000 && began - old_began < ms(2000);
+            for &(old_s, old_ended) in earlier.iter() {
+                let may_share = old_s == new.modified_ms / 1000 && began - old_ended < ms(1000);
                 let passes = new.is_modified_since(old_s) == Some(false);
                 assert!(may_share || !passes, "after a {kind}, {new:?} passes for one of {old_s}");
             }
-            earlier.push((new.modified_ms / 1000, began));
+            earlier.push((new.modified_ms / 1000, ended));
         }
         Ok(())
     });
