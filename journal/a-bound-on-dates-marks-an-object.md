@@ -40,10 +40,17 @@ So a member notes the date of what a marked object *replaces*, as it does before
 **Clearing.** `cairn admin forget-future-dates` has every serving disk take all later dates for the present second. It clears the named dates too, or two disks with different wild ones would crowd them into a bound again when one takes on the other's table.
 It says what it gives up, and asks. A setting in the map would reach absent disks too, but is a new mechanism for a rare repair: `status` names any disk that still has such a bound, and the command can be repeated.
 
+## How it was checked
+
+Each of these was taken out in turn, and a scene in `date_marks.rs` then failed: the mark, its inheritance, the wait, the names in memory, and the note of what a marked object replaces. Without the mark, boto3 got 304 for new bytes from real nodes.
+A random scene steps the clocks, overflows the tables, and cuts off, restarts and wipes members. Its first oracle let two writes share a second if they *began* within 2 s, and 12 of 600 seeds failed.
+In the one that was traced, the earlier put had waited 1.3 s for the clocks, and the two took effect 0.9 s apart, which is allowed. The oracle now counts one second from the earlier write's answer, and 1,500 seeds pass, those among them.
+
 ## Cost
 
 - A marked object gets no 304 for its own date, and its entry in the index is about 8 bytes longer. It keeps the mark after `forget-future-dates`, until it is deleted.
 - `Attributes` takes 40 bytes of memory, and took 32. Writing a marked object looks up one more key.
+- `forget-future-dates` took 32 ms on 3 disks and 125 ms on 24, once each, on a busy machine. The cost to puts and deletes was not timed.
 - `status` shows a bound only once the disk has read its table, at its first put or delete after a start.
 - Live objects with wild dates refill the tables as they are deleted, so the command may be needed again.
 - Commit d2576b7 dropped the wild dates that it crowded out. They stay unknown, like those of the release before it.
