@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use cairn_map::registry::{Position, Registry, Snapshot};
-use cairn_map::{AccessKey, Change, ClusterId, Map, Right};
+use cairn_map::{AccessKey, Change, ClusterId, Level, Map, Right};
 use serde::{Deserialize, Serialize};
 
 use crate::secrets;
@@ -25,8 +25,13 @@ impl Founding {
     /// Founds the cluster, unless this founding already has. Safe to repeat after any failure.
     ///
     /// Nodes enrol themselves, but those that are in `enrolments` need not compete to.
-    pub async fn carry_out(&self, registry: &dyn Registry, enrolments: &[Change]) -> Result<()> {
-        let mut map = Map::new(ClusterId(rand::random()), rand::random());
+    pub async fn carry_out(
+        &self,
+        registry: &dyn Registry,
+        enrolments: &[Change],
+        level: Level,
+    ) -> Result<()> {
+        let mut map = Map::new(ClusterId(rand::random()), rand::random()).starting_at(level);
         map.apply(&[&[Change::PutAccessKey(self.key.clone())], enrolments].concat())?;
         let position = Position::founding(self.lineage, map.epoch());
         if let Err(error) = registry.found(None, Snapshot { position, map: map.encode() }).await {

@@ -104,7 +104,11 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     if !out.join(Manifest::FILE).exists() {
         let client = Client::new(config.credentials()?, None, Timing::default());
         founding
-            .carry_out(&*config.registry.connect(&client, None)?, &enrolments)
+            .carry_out(
+                &*config.registry.connect(&client, None)?,
+                &enrolments,
+                config.data_path().max_level,
+            )
             .await
             .context("cannot found the cluster")?;
     }

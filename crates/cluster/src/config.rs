@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cairn_map::Rule;
+use cairn_map::{Level, Rule};
 use cairn_store::LatencyLimits;
 
 const MIB: u64 = 1 << 20;
@@ -54,6 +54,11 @@ pub struct Config {
     pub sweep_every: Duration,
     /// The age at which a multipart upload counts as abandoned.
     pub upload_lifetime: Duration,
+    /// The highest feature level that this node admits to knowing.
+    ///
+    /// A lower one than the build's is off by default, and gains no speed. Set it to rehearse an
+    /// upgrade with one build. See `journal/feature-levels.md`.
+    pub max_level: Level,
     /// A rule to break. Only for simulations, which must notice; it gains nothing.
     pub omit: Option<Rule>,
 }
@@ -76,6 +81,7 @@ impl Default for Config {
             lease: Duration::from_secs(60),
             sweep_every: Duration::from_secs(600),
             upload_lifetime: Duration::from_secs(7 * 24 * 3600),
+            max_level: Level::LATEST,
             omit: None,
         }
     }

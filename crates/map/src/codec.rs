@@ -1,14 +1,15 @@
 //! Maps and deltas as bytes, for the registry.
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::compat::Format;
 use crate::compat::changes_9::Change9;
 use crate::compat::format_7::Map7;
 use crate::compat::format_9::Map9;
-use crate::{Change, Map, registry};
+use crate::level::LevelState;
+use crate::{Change, Checksum, ClusterId, Level, Map, Refusal, registry};
 
 const AMPLE_BYTES_PER_PARTITION: usize = 32;
 
@@ -23,6 +24,47 @@ pub enum Undecodable {
     /// They are not what they should be.
     #[error("the registry's copy of the map is corrupt; rebuild the registry from the nodes")]
     Corrupt,
+}
+
+/// How a snapshot begins, in format 10 and in every later one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+pub struct SnapshotHeader {
+    level: LevelState,
+    /// Whose map it is.
+    pub cluster: ClusterId,
+}
+
+/// How a delta begins, in format 10 and in every later one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeltaHeader {
+    /// That of the map to which it leads.
+    pub level: Level,
+    /// Likewise, unless it was [made without a map](Change::encode).
+    pub checksum: Option<Checksum>,
+}
+
+impl SnapshotHeader {
+    /// `None` if it is of an earlier format.
+    pub fn of(snapshot: &[u8]) -> Option<Self> {
+        header(snapshot)
+    }
+
+    /// What a node must know in order to read the rest.
+    pub fn level(&self) -> Level {
+        self.level.level
+    }
+}
+
+impl DeltaHeader {
+    /// `None` if it is a leap, or of an earlier format.
+    pub fn of(delta: &[u8]) -> Option<Self> {
+        header(delta).filter(|_| registry::skipped_by(delta).is_none())
+    }
+}
+
+fn header<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
+    let (_, body) = bytes.split_first().filter(|&(&format, _)| format >= Format::V10 as u8)?;
+    postcard::from_bytes(body).ok()
 }
 
 impl Map {
@@ -41,8 +83,16 @@ impl Map {
         }
     }
 
+    /// The delta that makes `changes` to this map, whose checksum is given.
+    pub fn delta(&self, checksum: Checksum, changes: &[Change]) -> Result<Bytes, Refusal> {
+        let mut next = self.clone();
+        next.apply(changes)?;
+        let checksum = Some(checksum.updated(self, &next));
+        Ok(encode(&(DeltaHeader { level: next.level(), checksum }, changes), 0))
+    }
+
     /// Goes on to the next epoch by an encoded delta. False, and nothing changes, if that cannot be
-    /// read or does not apply.
+    /// read or does not apply. Its [header](DeltaHeader) is for the caller to check.
     #[must_use]
     pub fn follow(&mut self, delta: &[u8]) -> bool {
         if let Some(skipped) = registry::skipped_by(delta) {
@@ -63,9 +113,10 @@ impl Map {
 }
 
 impl Change {
-    /// The changes of one epoch, as a delta.
+    /// The changes of one epoch, as a delta whose result nobody can check. Nodes append only what
+    /// [`Map::delta`] gives.
     pub fn encode(changes: &[Self]) -> Bytes {
-        encode(&changes, 0)
+        encode(&(DeltaHeader { level: Level::FIRST, checksum: None }, changes), 0)
     }
 
     /// From a delta. A leap has none.
@@ -89,7 +140,7 @@ fn decode_changes(delta: &[u8]) -> Result<(Format, Vec<Change>), Undecodable> {
         Format::V7 | Format::V9 => {
             decode::<Vec<Change9>>(body)?.into_iter().map(Change::from).collect()
         }
-        Format::V10 => decode(body)?,
+        Format::V10 => decode::<(DeltaHeader, _)>(body)?.1,
     };
     Ok((format, changes))
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::{Sum, Table};
 use crate::pages::Pages;
 use crate::{Disk, DiskId};
 
@@ -16,6 +17,12 @@ impl FromIterator<Option<Disk>> for DiskTable {
         let mut table = Self::default();
         table.0.extend(places.into_iter().map(|disk| disk.map(Arc::new)));
         table
+    }
+}
+
+impl Table for DiskTable {
+    fn compare(&self, after: &Self, sum: &mut Sum) {
+        sum.pages(&self.0, &after.0);
     }
 }
 

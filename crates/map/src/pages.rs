@@ -29,6 +29,25 @@ impl<T: Clone, const PAGE: usize> Pages<T, PAGE> {
         self.0.iter().flat_map(|page| page.iter())
     }
 
+    /// Each index at which `other` differs, with both items. Pages that they share are not read.
+    pub fn differences<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = (usize, Option<&'a T>, Option<&'a T>)>
+    where
+        T: PartialEq,
+    {
+        let count =
+            if Arc::ptr_eq(&self.0, &other.0) { 0 } else { self.0.len().max(other.0.len()) };
+        let page = |pages: &'a Self, at: usize| pages.0.get(at).map_or(&[][..], |it| it);
+        let pairs = (0..count).map(move |at| (at, page(self, at), page(other, at)));
+        let unshared = pairs.filter(|&(_, ours, theirs)| !std::ptr::eq(ours, theirs));
+        unshared.flat_map(|(page, ours, theirs)| {
+            let items = (0..PAGE).map(move |at| (page * PAGE + at, ours.get(at), theirs.get(at)));
+            items.filter(|(_, ours, theirs)| ours != theirs)
+        })
+    }
+
     pub fn extend(&mut self, more: impl IntoIterator<Item = T>) {
         let pages = Arc::make_mut(&mut self.0);
         let unfinished = pages.pop_if(|last| last.len() < PAGE).unwrap_or_default();

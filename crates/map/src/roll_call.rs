@@ -118,7 +118,7 @@ mod tests {
         let call = Change::CallNode { node: node.clone(), rebuilt_at };
         let except = PartitionSet::default();
         let answer = Change::AnswerRollCall { node, rebuilt_at, partition_count: 0, except };
-        assert!(map.follow(&[&[7], &Change::encode(&[answer])[1..]].concat()));
+        assert!(map.follow(&postcard::to_extend(&[answer][..], vec![7]).unwrap()));
         assert!(map.unheard().eq(["away"]));
         assert!(map.follow(&Change::encode(&[call])));
     }

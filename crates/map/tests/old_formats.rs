@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use cairn_map::{Change, Map, Undecodable};
+use cairn_map::{Change, Checksum, Level, Map, Undecodable};
 
 /// From commit 13e223f.
 const FORMAT_7: &[u8] = include_bytes!("format_7.bin");
@@ -30,7 +30,10 @@ fn replay(file: &[u8]) -> usize {
         let changes = Change::decode(delta).expect("the delta is intact");
         kinds.extend(changes.iter().map(std::mem::discriminant));
         let mut map = Map::decode(before).expect("the map is intact");
+        let earlier = map.clone();
         assert!(map.follow(delta), "{changes:?}");
+        assert_eq!(Checksum::of(&earlier).updated(&earlier, &map), Checksum::of(&map));
+        assert_eq!(map.level(), Level::FIRST);
         assert_eq!(Ok(&map), Map::decode(after).as_ref(), "{changes:?}");
         assert_eq!(Map::decode(&map.encode()), Ok(map));
     }

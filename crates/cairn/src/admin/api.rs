@@ -93,6 +93,8 @@ pub enum Command {
     },
     /// Says that the registry has only restarted, so that nodes which went down with it stop waiting
     TrustRegistry,
+    /// Finishes an upgrade: turns on the new features, once every node runs a release that has them
+    RaiseLevel,
     /// Starts verifying every byte on every disk now
     Scrub,
     /// Makes an access key, and shows its secret this once. It has no rights until granted some
@@ -152,6 +154,9 @@ pub struct Done {
 pub struct Status {
     /// Of the map.
     pub epoch: u64,
+    /// The feature level that is in use.
+    #[serde(default)]
+    pub level: u8,
     /// Why the cluster is not whole; empty if it is.
     pub troubles: Vec<String>,
     /// What is broken though the cluster is whole.
@@ -217,6 +222,12 @@ pub struct NodeStatus {
     pub address: String,
     /// Whether it answered just now.
     pub answers: bool,
+    /// The version of Cairn that it runs, or ran when it last reported.
+    #[serde(default)]
+    pub build: Option<String>,
+    /// The highest feature level that it knows.
+    #[serde(default)]
+    pub max_level: Option<u8>,
     /// Those in the map or in its configuration, by path and then by age.
     pub disks: Vec<DiskStatus>,
 }

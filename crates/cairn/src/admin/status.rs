@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use cairn_cluster::{Diagnosis, key};
+use cairn_cluster::{Diagnosis, Release, key};
 use cairn_map::{AccessKey, Disk, Map, PartitionId, Presence};
 use cairn_store::Stat;
 use futures::{StreamExt, stream};
@@ -18,9 +18,10 @@ pub(super) const NODES_AT_ONCE: usize = 128;
 
 /// Asks the nodes rather than the registry, which may be the very thing that is wrong.
 pub async fn gather(daemon: &Daemon) -> Result<Status> {
-    let Diagnosis { troubles, warnings } = daemon.diagnose().await?;
+    let Diagnosis { troubles, warnings, releases } = daemon.diagnose().await?;
     let map = daemon.host()?.node().map();
-    let asked: Vec<_> = map.nodes().map(|node| node_status(daemon, &map, node)).collect();
+    let asked: Vec<_> =
+        map.nodes().map(|node| node_status(daemon, &map, node, releases.get(&node.id))).collect();
     let mut nodes: Vec<_> = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect().await;
     nodes.sort_by_key(|node| shortest_first(&node.name));
     let leaving = nodes.iter().flat_map(|node| &node.disks).filter(|disk| {
@@ -34,6 +35,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     Ok(Status {
         to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
+        level: map.active_level().0,
         troubles,
         warnings,
         partitions: map.partition_count(),
@@ -94,7 +96,12 @@ fn key_statuses(map: &Map) -> Vec<KeyStatus> {
     keys.into_values().collect()
 }
 
-async fn node_status(daemon: &Daemon, map: &Map, node: &cairn_map::Node) -> NodeStatus {
+async fn node_status(
+    daemon: &Daemon,
+    map: &Map,
+    node: &cairn_map::Node,
+    release: Option<&Release>,
+) -> NodeStatus {
     let answer = daemon.send::<Vec<LocalDisk>>(node, AdminCall::Disks).await;
     let answers = answer.is_ok();
     let mut local = answer.unwrap_or_default();
@@ -118,7 +125,8 @@ async fn node_status(daemon: &Daemon, map: &Map, node: &cairn_map::Node) -> Node
     }));
     disks.sort_by_key(|disk| shortest_first(&disk.path.to_string_lossy()));
     let cairn_map::Node { name, zone, address, .. } = node.clone();
-    NodeStatus { name, zone, address, answers, disks }
+    let (build, max_level) = release.map(|it| (it.build.clone(), it.level.0)).unzip();
+    NodeStatus { name, zone, address, answers, build, max_level, disks }
 }
 
 /// Puts `n9` before `n10`, and `sdz` before `sdaa`.

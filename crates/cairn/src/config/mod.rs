@@ -14,7 +14,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use cairn_cluster::Upkeep;
 use cairn_disk::{Interface, Profile};
-use cairn_map::REPLICAS;
+use cairn_map::{Level, REPLICAS};
 use cairn_net::Credentials;
 use cairn_store::{Geometry, LatencyLimits};
 use serde::Deserialize;
@@ -116,6 +116,8 @@ pub struct Cluster {
     pub get_latency_limit: Option<Duration>,
     #[serde(with = "humantime_serde")]
     pub put_latency_limit: Option<Duration>,
+    /// Off by default: see [`cairn_cluster::Config::max_level`].
+    pub max_level: Option<Level>,
 }
 
 impl Config {
@@ -204,6 +206,7 @@ impl Config {
         config.latency_limits = self.cluster.latency_limits();
         set(&mut config.memory_snapshots, self.cluster.memory_snapshots);
         set(&mut config.upload_lifetime, self.cluster.upload_lifetime);
+        set(&mut config.max_level, self.cluster.max_level);
         config.sweep_every = config.sweep_every.min(config.upload_lifetime);
         config
     }
@@ -325,6 +328,11 @@ impl Cluster {
         ensure!(
             self.scrub_rate.is_none_or(|rate| rate >= ByteSize::kib(64)),
             "`cluster.scrub_rate` must be at least 64 KiB"
+        );
+        ensure!(
+            self.max_level.is_none_or(|it| (Level::FIRST..=Level::LATEST).contains(&it)),
+            "`cluster.max_level` must be from 1 to {}",
+            Level::LATEST.0
         );
         let times = [
             ("rebuild_after", self.rebuild_after),

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
+use cairn_map::Level;
 use cairn_map::registry::Registry;
 use serde::{Deserialize, Serialize};
 
@@ -138,11 +139,11 @@ impl DevFolder {
         draft
     }
 
-    pub async fn found_once(&mut self, registry: &dyn Registry) -> Result<()> {
+    pub async fn found_once(&mut self, registry: &dyn Registry, level: Level) -> Result<()> {
         if !self.memory.founded {
             self.memory
                 .founding
-                .carry_out(registry, &[])
+                .carry_out(registry, &[], level)
                 .await
                 .context("cannot found the cluster")?;
             self.memory.founded = true;

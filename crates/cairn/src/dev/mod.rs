@@ -6,6 +6,7 @@ mod nodes;
 use std::io::Write;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
@@ -17,7 +18,9 @@ use self::nodes::Nodes;
 use crate::config::Setting;
 use crate::manifest::Manifest;
 use crate::signals::{self, Hangup};
-use crate::{RemoteRegistry, system};
+use crate::{AdminClient, Command, RemoteRegistry, system};
+
+const RAISE_LEVEL_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(
@@ -104,14 +107,20 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
         }
     };
     let client = Client::new(credentials, None, Timing::default());
-    folder.found_once(&*config.registry.connect(&client, None)?).await?;
+    let level = config.data_path().max_level;
+    folder.found_once(&*config.registry.connect(&client, None)?, level).await?;
 
     let nodes = Nodes::new(&manifest);
     let running = async {
         nodes.start().await?;
+        let has_every_feature = raise_level(&manifest).await;
         folder.publish(&manifest)?;
         // Nobody may be listening any more, and that is no reason to stop.
         let _ = write!(std::io::stdout(), "{}", greeting(&manifest, folder));
+        // The cluster may first need an operator.
+        while !has_every_feature && !raise_level(&manifest).await {
+            tokio::time::sleep(RAISE_LEVEL_EVERY).await;
+        }
         std::future::pending().await
     };
     let outcome = tokio::select! {
@@ -120,6 +129,13 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
     };
     // The registry outlives the nodes, which record in it that they stopped cleanly.
     outcome.and(nodes.stop().await)
+}
+
+/// Finishes an upgrade, since all nodes have started from one program. Says whether that is done.
+async fn raise_level(manifest: &Manifest) -> bool {
+    let client = AdminClient::of(manifest, &manifest.nodes[0]);
+    let raise = tokio::task::spawn_blocking(move || client.execute(&Command::RaiseLevel));
+    matches!(raise.await, Ok(Ok(_)))
 }
 
 fn greeting(manifest: &Manifest, folder: &DevFolder) -> String {

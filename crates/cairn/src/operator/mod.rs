@@ -241,6 +241,9 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             was, nodes may serve old values, and writes that only the absent nodes have may be lost: \
             use `rebuild-registry` then."
             .into(),
+        Command::RaiseLevel => "After this, no node can go back to a release that lacks the new \
+            features."
+            .into(),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)
         | Command::Undrain(_)

@@ -1,9 +1,11 @@
 //! The admin endpoint's answers, for people.
 
+use std::collections::BTreeMap;
+
 use bytesize::ByteSize;
 use cairn_cluster::{JobState, JobStatus};
 
-use crate::admin::api::{DiskStatus, Done, Location, NodeJobs, Status};
+use crate::admin::api::{DiskStatus, Done, Location, NodeJobs, NodeStatus, Status};
 
 pub fn headline(status: &Status) -> String {
     let mut text = match &status.troubles[..] {
@@ -18,7 +20,28 @@ pub fn headline(status: &Status) -> String {
     text += &format!(
         "\nNodes: {nodes}. Buckets: {buckets}. Partitions: {partitions}, of which {moving} are moving. Epoch {epoch}. Last move: epoch {last_move_epoch}."
     );
-    text
+    text + "\n" + &releases(status)
+}
+
+/// The feature level, what the nodes run, and what is left to do about that.
+fn releases(status: &Status) -> String {
+    let mut counts = BTreeMap::<_, usize>::new();
+    status.nodes.iter().for_each(|node| *counts.entry(release(node)).or_default() += 1);
+    let counts: Vec<_> = counts.iter().map(|(it, count)| format!("{it} on {count}")).collect();
+    let is_ready = |node: &NodeStatus| node.max_level > Some(status.level);
+    let advice = match status.nodes.iter().filter(|node| is_ready(node)).count() {
+        0 => "",
+        ready if ready < status.nodes.len() => " Upgrade the rest; `cairn admin nodes` names them.",
+        _ => " Run `cairn admin raise-level` to finish the upgrade.",
+    };
+    format!("Feature level {}. Builds: {}.{advice}", status.level, counts.join(", "))
+}
+
+fn release(node: &NodeStatus) -> String {
+    match node.build.as_ref().zip(node.max_level) {
+        Some((build, level)) => format!("{build} (up to level {level})"),
+        None => "unknown".into(),
+    }
 }
 
 pub fn status(status: &Status) -> String {
@@ -39,9 +62,13 @@ pub fn nodes(status: &Status) -> String {
             format!("{serving} of {}", node.disks.len()),
             sum(|disk| disk.used_bytes).to_string(),
             sum(|disk| disk.capacity_bytes).to_string(),
+            release(node),
         ]
     });
-    table(&["NODE", "ZONE", "ADDRESS", "STATE", "DISKS", "USED", "CAPACITY"], rows.collect())
+    table(
+        &["NODE", "ZONE", "ADDRESS", "STATE", "DISKS", "USED", "CAPACITY", "BUILD"],
+        rows.collect(),
+    )
 }
 
 /// Of all the partitions that are in doubt, or `only` of one.

@@ -1,6 +1,7 @@
 //! A cluster of real processes, from `cairn dev` or from `cairn setup`.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -192,9 +193,15 @@ impl Cluster {
 
     /// Runs a node's `command` with more `options`, as a tool would, and does not wait.
     pub fn spawn(&mut self, node: usize, options: &[&str]) {
+        self.spawn_program(cairn().get_program(), node, options);
+    }
+
+    /// The same, with another build.
+    pub fn spawn_program(&mut self, program: &OsStr, node: usize, options: &[&str]) {
         let entry = &self.manifest.nodes[node];
         let log = self.folder().join(format!("{}.log", entry.name));
-        let process = Process::spawn(cairn().args(&entry.command[1..]).args(options), &log);
+        let process =
+            Process::spawn(Command::new(program).args(&entry.command[1..]).args(options), &log);
         if let Some(file) = &entry.pid_file {
             fs::write(file, process.pid().to_string()).unwrap();
         }

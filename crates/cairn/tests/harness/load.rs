@@ -1,7 +1,8 @@
 //! Clients that put, get and delete in the background, and a check of all that they saw.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, RwLock, RwLockWriteGuard};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -30,12 +31,15 @@ struct Record {
     stop: AtomicBool,
     history: Mutex<Vec<Operation>>,
     failures: Mutex<Vec<String>>,
+    /// For each node, what its clients hold during a request.
+    gates: BTreeMap<usize, RwLock<()>>,
 }
 
 impl Load {
     /// Fills a new bucket, and starts clients of each of `nodes`.
     pub fn start(cluster: &Cluster, nodes: &[usize]) -> Self {
-        let record = Arc::new(Record::default());
+        let gates = nodes.iter().map(|&node| (node, RwLock::default())).collect();
+        let record = Arc::new(Record { gates, ..Record::default() });
         let s3 = cluster.s3(nodes[0], BUCKET);
         s3.create_bucket().unwrap();
         (0..KEYS).for_each(|key| record.put(&s3, nodes[0], key).unwrap());
@@ -57,6 +61,11 @@ impl Load {
                 Err(format!("{:?}", self.record.failures.lock().unwrap().last()))
             }
         });
+    }
+
+    /// Lets the requests to `node` finish, and sends it no more for as long as the guard is kept.
+    pub fn drain(&self, node: usize) -> RwLockWriteGuard<'_, ()> {
+        self.record.gates[&node].write().unwrap()
     }
 
     /// Gives the requests that have failed since the last call.
@@ -88,6 +97,7 @@ impl Drop for Load {
 impl Record {
     fn run_client(&self, s3: &S3, node: usize) {
         while !self.stop.load(SeqCst) {
+            let _open = self.gates[&node].read().unwrap();
             let key = rand::random_range(0..KEYS);
             let result = match rand::random_range(0..8) {
                 0..4 if key < KEYS / 2 => self.put(s3, node, key),

@@ -20,6 +20,7 @@ mod recovery;
 mod runbook;
 mod secrets;
 mod signals;
+mod upgrades;
 
 /// What [`harness::Load`] gives when no request failed.
 const NO_FAILURES: [String; 0] = [];

@@ -1,8 +1,8 @@
 //! What a node does about a registry that lacks changes which it has seen.
 
 use bytes::Bytes;
-use cairn_map::Map;
-use cairn_map::registry::{Error, Position, Tail};
+use cairn_map::registry::{Error, Position, Snapshot, Tail};
+use cairn_map::{ClusterId, Map, SnapshotHeader};
 
 use super::Follower;
 use crate::message::Knowledge;
@@ -15,7 +15,7 @@ impl Follower {
         let ahead = matches!(answer, Err(Error::Diverged(head)) if !is_successor(head, own));
         match self.digest(own, answer).await {
             Ok(()) => Some(true),
-            Err(Error::Unavailable(_)) => None,
+            Err(Error::Unavailable(_) | Error::UnknownLevel(_)) => None,
             Err(Error::Diverged(head)) if ahead || self.log.lock().refused == Some(head) => {
                 self.disown(head).await;
                 Some(false)
@@ -53,8 +53,8 @@ impl Follower {
 
     /// Whether `tail` starts from a map that is not this cluster's.
     pub fn is_of_another_cluster(&self, tail: &Tail) -> bool {
-        let map = tail.snapshot.as_ref().and_then(|it| Map::decode(&it.map).ok());
-        map.is_some_and(|map| map.cluster() != self.peek().cluster())
+        let cluster = tail.snapshot.as_ref().and_then(cluster_of);
+        cluster.is_some_and(|cluster| cluster != self.peek().cluster())
     }
 
     /// Whether the registry may be, or become, another cluster's, whose nodes have the same ids. It
@@ -81,6 +81,14 @@ impl Follower {
         };
         tracing::debug!(path = "registry-disowned", is_ours, ?disowned);
         self.log.lock().disowned = disowned;
+    }
+}
+
+/// It is known even of a map that a later release wrote.
+pub(super) fn cluster_of(snapshot: &Snapshot) -> Option<ClusterId> {
+    match SnapshotHeader::of(&snapshot.map) {
+        Some(header) => Some(header.cluster),
+        None => Map::decode(&snapshot.map).ok().map(|map| map.cluster()),
     }
 }
 

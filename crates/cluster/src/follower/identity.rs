@@ -5,7 +5,7 @@
 //! replaced by one at another address. Under such a map this node would speak for the other's disks,
 //! so it does not take it, can append nothing after it, and has to start again.
 
-use cairn_map::{Map, NodeId};
+use cairn_map::{Map, NodeId, UnknownLevel};
 
 use super::{Follower, Log};
 
@@ -24,6 +24,8 @@ pub enum IdentityLost {
          its own"
     )]
     Duplicate { name: String, address: String },
+    #[error(transparent)]
+    UnknownLevel(#[from] UnknownLevel),
 }
 
 impl Follower {

@@ -97,7 +97,7 @@ impl Follower {
         let is_its_own = |disk| map.disk(disk).is_some_and(|disk| disk.node == controller);
         let suits = |change: &Change| match *change {
             Change::MarkBehind { disk, .. } if is_its_own(disk) => false,
-            _ => change.keeps(),
+            _ => change.keeps() && change.level() <= map.active_level(),
         };
         if !changes.clone().all(suits) {
             return None;

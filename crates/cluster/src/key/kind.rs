@@ -3,6 +3,8 @@
 //! A new kind does not compile until it has a column in the table of properties, and an arm in
 //! each `match` here and in `maintenance/sweep.rs`.
 
+use cairn_map::Level;
+
 use super::{PART_TAIL_BYTES, Parsed, SCRAP_TAIL_BYTES, TAGS_TAIL_BYTES, UPLOAD_TAIL_BYTES};
 
 /// What a key holds. The numbers are stored.
@@ -104,6 +106,14 @@ impl Kind {
     /// concerns several kinds is a row of the table.
     pub fn is_kind_of(self, key: &[u8]) -> bool {
         Parsed::of(key).is_some_and(|it| it.kind == self)
+    }
+
+    /// The feature level that must be active before such a key is written.
+    pub(crate) fn level(self) -> Level {
+        match self {
+            Self::Object | Self::Upload | Self::Part | Self::Salvage => Level::FIRST,
+            Self::Tags | Self::Claim | Self::Scrap | Self::PartScrap => Level::FIRST,
+        }
     }
 
     /// The length of what follows the name.

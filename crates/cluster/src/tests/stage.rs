@@ -86,7 +86,7 @@ impl Stage {
         let env = Env { runtime: world.clone(), transport: world.clone(), registry: world.clone() };
         let (mut servers, mut disks) = (Vec::new(), Vec::new());
         for id in 1..=disk_count + 1 {
-            let follower = Follower::new(env.clone(), &snapshot, None, None).unwrap();
+            let follower = Follower::new(env.clone(), &snapshot, None, &Config::default()).unwrap();
             tokio::spawn(follower.clone().run());
             let node = Node::new(env.clone(), config.clone(), NodeId(id), follower);
             let (upkeep, archive) = (Default::default(), Arc::new(Oblivion));

@@ -26,6 +26,8 @@ impl Map {
                 let bucket = Bucket::new(id, name, created_ms, grouping_depth, Epoch(0));
                 self.add_bucket(Bucket { opened_at: self.epoch, ..bucket })
             }
+            // Any entry brings its level back.
+            CatalogEntry::Level(_) => Ok(()),
             CatalogEntry::Revoked { ref id, times } => {
                 self.remove_access_key(id).ok();
                 self.revocations.insert(id.clone(), times);

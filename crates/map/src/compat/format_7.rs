@@ -13,7 +13,7 @@ use crate::{
 };
 
 old_struct! {
-    Map7 => Map = Map::new(ClusterId(0), (0, 0));
+    Map7 => Map = Map::blank();
     cluster: ClusterId,
     hash_key: (u64, u64),
     // Only simulations set it.

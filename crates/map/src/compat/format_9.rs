@@ -19,7 +19,7 @@ use crate::{
 };
 
 old_struct! {
-    Map9 => Map = Map::new(ClusterId(0), (0, 0));
+    Map9 => Map = Map::blank();
     cluster: ClusterId,
     hash_key: (u64, u64),
     // Only simulations set it.

@@ -1,6 +1,6 @@
 //! A whole simulated cluster, and all that the simulator knows about it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Operation, Replica};
 use cairn_disk::Image;
 use cairn_map::registry::{Call, Position, Snapshot};
-use cairn_map::{Bucket, Change, ClusterId, Disk, DiskId, Map, NodeId, PartitionId};
+use cairn_map::{Bucket, Change, ClusterId, Disk, DiskId, Level, Map, NodeId, PartitionId};
 use cairn_store::Key;
 
 use super::layout::ms;
@@ -47,6 +47,8 @@ pub struct World {
     pub founding: Call,
     /// Each request in flight holds a clone.
     pub(super) requests: Rc<()>,
+    /// The highest feature level that an operator was told is in force.
+    pub(super) promised_level: Cell<Level>,
 }
 
 impl World {
@@ -66,6 +68,7 @@ impl World {
         let (history, orders, absences, wipes, tags, timelines, machines, requests) =
             Default::default();
         let world = Rc::new(Self {
+            promised_level: layout.first_level.into(),
             layout,
             network,
             registry,
@@ -294,7 +297,9 @@ pub async fn until(what: &str, mut condition: impl FnMut() -> bool) -> Result<()
 /// The nodes are in it from the start, so that their ids follow their machines.
 fn first_map(layout: &Layout) -> Map {
     let cluster = ClusterId(dice::bits().into());
-    let mut map = Map::new(cluster, (dice::bits(), dice::bits())).omitting(layout.omit);
+    let mut map = Map::new(cluster, (dice::bits(), dice::bits()))
+        .omitting(layout.omit)
+        .starting_at(layout.first_level);
     let nodes = (1..=layout.nodes).map(|id| {
         let [name, zone, address] = Machine::identity(NodeId(id), layout);
         Change::PutNode { name, zone, address }

@@ -51,7 +51,7 @@ async fn heals_around(world: &Rc<World>, ailment: Ailment, warning: &str, drains
     until("the broken node is rebuilt", || seats(world, BROKEN) == 0).await?;
     world.until_settled().await?;
     until_nothing(async || {
-        let Diagnosis { troubles, warnings } = diagnose(world).await;
+        let Diagnosis { troubles, warnings, .. } = diagnose(world).await;
         let is_named = warnings.iter().any(|it| it.contains("n5") && it.contains(warning));
         (!troubles.is_empty() || !is_named).then(|| format!("{troubles:?}, {warnings:?}"))
     })

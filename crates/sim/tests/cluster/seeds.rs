@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use cairn_map::Rule;
 use cairn_sim::cluster::{
     Excuse, simulate, simulate_fork, simulate_restore, simulate_restore_without, simulate_swarm,
-    simulate_swarm_without, simulate_without,
+    simulate_swarm_without, simulate_upgrade, simulate_without,
 };
 use cairn_sim::{Campaign, Counters, Run, Simulation};
 
@@ -149,6 +149,14 @@ fn restores_keep_every_promise_and_notice_if_a_restarted_registry_is_believed() 
         _ => Ok(Counters::default()),
     };
     expect_broken_promise(rule, &Campaign::new(0, 2000).run(only_broken_promises));
+}
+
+#[test]
+fn random_upgrades_keep_every_promise() {
+    let counters = Campaign::new(0, 100).run(simulate_upgrade).expect_no_violation();
+    for path in ["acknowledged raises", "raises that came too early", "too old"] {
+        assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
+    }
 }
 
 #[test]
