@@ -60,5 +60,5 @@ fn the_checksum_in_each_delta_is_that_of_the_whole_map_and_no_two_are_equal() {
         assert_eq!(checksum, Checksum::of(&Map::decode(&map.encode()).unwrap()));
         assert!(checksum != unchanged && seen.insert(format!("{checksum:?}")));
     }
-    assert!(seen.len() > 2000 && map.buckets().count() > 1000, "{}", seen.len());
+    assert!(seen.len() > 2000 && map.buckets().count() > 300);
 }

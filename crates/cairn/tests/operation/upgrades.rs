@@ -6,7 +6,7 @@ use std::fs;
 use cairn::Status;
 
 use crate::NO_FAILURES;
-use crate::harness::{Cluster, EtcdCluster, Load, Signal, cairn, eventually, succeeded};
+use crate::harness::{Cluster, EtcdCluster, Load, Process, Signal, cairn, eventually};
 
 const NODES: [usize; 4] = [0, 1, 2, 3];
 const AS_OLD_RELEASE: &str = "max_level = 1";
@@ -93,10 +93,11 @@ fn a_cluster_is_upgraded_node_by_node_under_load_and_no_request_fails() {
     cluster.end(2, Signal::TERM);
     hold_to_old_level(&cluster, 2, true);
     let mut old = std::process::Command::new(old_program());
-    let refusal = succeeded(old.args(&cluster.manifest.nodes[2].command[1..]).output().unwrap());
-    assert!(
-        refusal.unwrap_err().contains("the cluster is at feature level 2, and this node knows")
-    );
+    let log = cluster.folder().join("old.log");
+    let mut old = Process::spawn(old.args(&cluster.manifest.nodes[2].command[1..]), &log);
+    assert!(!eventually("it to stop", || old.status().ok_or_else(String::new)).success());
+    let log = fs::read_to_string(log).unwrap();
+    assert!(log.contains("error: the cluster is at feature level 2, and this node knows"), "{log}");
     hold_to_old_level(&cluster, 2, false);
     cluster.start(2);
     drop(drained);

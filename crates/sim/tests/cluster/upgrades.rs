@@ -116,9 +116,13 @@ fn the_disks_bring_the_level_back_when_the_registry_and_every_folder_have_forgot
                 stage.machine(node).folder().replace(files);
                 restart_as(&stage, node, release).await;
             }
-            stage.order(REBUILD).await?;
+            // It is needed only if a disk has also noted an epoch that the registry lacks.
+            let rebuild = async || drop(stage.operate(READER, REBUILD).await);
             if release == Level::FIRST {
-                sleep(ms(5000)).await;
+                for _ in 0..5 {
+                    sleep(ms(1000)).await;
+                    rebuild().await;
+                }
                 let serving =
                     [A, B, C].into_iter().filter(|&it| !stage.machine(it).replicas().is_empty());
                 assert!(
@@ -129,7 +133,11 @@ fn the_disks_bring_the_level_back_when_the_registry_and_every_folder_have_forgot
                     restart_as(&stage, node, Level::LATEST).await;
                 }
             }
-            until("the level is back", || stage.map().active_level() == Level::LATEST).await
+            until_nothing(async || {
+                rebuild().await;
+                (stage.map().active_level() < Level::LATEST).then(|| "the level is lower".into())
+            })
+            .await
         });
     }
 }
