@@ -8,7 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogEntry, Change, Epoch, Map, NodeId, Refusal};
+use crate::{BucketId, CatalogEntry, Change, Epoch, Map, NodeId, Privilege, Refusal, Setting};
 
 /// A set of features. Each includes those below it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -136,8 +136,6 @@ impl Change {
             | Self::Ratify { .. }
             | Self::AnswerRollCall { .. }
             | Self::CreateBucket { .. }
-            | Self::SetPublicRead { .. }
-            | Self::SetCors { .. }
             | Self::CloseBucket { .. }
             | Self::ReopenBucket { .. }
             | Self::RemoveBucket { .. }
@@ -154,6 +152,7 @@ impl Change {
             | Self::HandedOver { .. }
             | Self::Reinstate { .. }
             | Self::RaiseLevel { .. } => Level::FIRST,
+            Self::Configure { setting, .. } => setting.level(),
             // It brings the level of its entry back with it.
             Self::Recall(_) => Level::FIRST,
         }
@@ -163,13 +162,35 @@ impl Change {
 impl CatalogEntry {
     /// The level that the cluster had, at least, when a disk noted this.
     pub fn level(&self) -> Level {
-        match *self {
-            Self::Removed(_)
-            | Self::Created { .. }
-            | Self::Revoked { .. }
-            | Self::Doubted(_)
-            | Self::Withdrawn { .. } => Level::FIRST,
-            Self::Level(level) => level,
+        match self {
+            Self::Removed(_) | Self::Created { .. } | Self::Revoked { .. } | Self::Doubted(_) => {
+                Level::FIRST
+            }
+            Self::Withdrawn { privilege, .. } => privilege.level(),
+            Self::Kept { setting, .. } => setting.level(),
+            Self::Level(level) => *level,
+        }
+    }
+}
+
+impl Setting {
+    /// The level that must be active before it is set, or even turned off.
+    pub fn level(&self) -> Level {
+        // Any bucket gives the same.
+        self.privilege(BucketId(0)).level()
+    }
+}
+
+impl Privilege {
+    fn level(&self) -> Level {
+        match self {
+            Self::Bucket(..)
+            | Self::AllBuckets(_)
+            | Self::Creation(_)
+            | Self::PublicRead(_)
+            | Self::Cors(_)
+            | Self::Recovered(_) => Level::FIRST,
+            Self::Tags(_) => Level::BUCKET_TAGS,
         }
     }
 }
@@ -201,6 +222,23 @@ mod tests {
         assert_eq!(map.require_level(Level(3)), Ok(()));
         assert_eq!(map.apply(&[raise(2)]), Err(Refusal::Overtaken));
         assert_eq!(map.rebuilt(Epoch(0)).active_level(), Level(3));
+    }
+
+    #[test]
+    fn tags_wait_for_their_level_and_a_disk_that_has_them_brings_it_back() {
+        let (mut map, name, access) = (old_cluster(), "photos".into(), Default::default());
+        map.apply(&[Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access }])
+            .unwrap();
+        let (bucket, mut restored) = (map.last_bucket, map.clone());
+        let tag = [Change::Configure { bucket, setting: Setting::Tags("tags".into()) }];
+        for step in [raise(2), Change::Ratify { through: map.successor().epoch() }] {
+            assert_eq!(map.apply(&tag), Err(Refusal::NeedsLevel(Level::BUCKET_TAGS)));
+            map.apply(&[step]).unwrap();
+        }
+        map.apply(&tag).unwrap();
+        let kept = map.catalog().find(|it| matches!(it, CatalogEntry::Kept { .. })).unwrap();
+        restored.apply(&[Change::Recall(kept)]).unwrap();
+        assert_eq!(restored.active_level(), Level::BUCKET_TAGS);
     }
 
     #[test]

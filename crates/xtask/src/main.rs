@@ -3,6 +3,7 @@
 mod audit;
 mod bench;
 mod compare;
+mod deb;
 mod store;
 mod tests;
 
@@ -10,7 +11,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use cairn_xtask::python::Client;
-use cairn_xtask::{cargo, debian, repository, run, sdk, side_by_side};
+use cairn_xtask::{cargo, debian, old_build, repository, run, sdk, side_by_side};
 use clap::Parser;
 
 /// The project's chores.
@@ -37,6 +38,8 @@ enum Task {
     Soak(Soak),
     /// Checks every promise from outside, with a harness that shares no code with Cairn.
     Audit(audit::Audit),
+    /// Builds the Debian package, in target/debian.
+    Deb(deb::Deb),
 }
 
 #[derive(Parser)]
@@ -68,11 +71,13 @@ fn main() -> Result<()> {
         Task::Compare(compare) => compare.run(),
         Task::Soak(options) => debian::install().and_then(|()| soak(options)),
         Task::Audit(audit) => audit.run(),
+        Task::Deb(deb) => deb.run(),
     }
 }
 
 fn install_tools() -> Result<()> {
-    side_by_side(&[&|| sdk::s3s_e2e().map(drop), &install_packages])
+    let build_old_cairn = || old_build::cairn(old_build::UNOPENABLE).map(drop);
+    side_by_side(&[&|| sdk::s3s_e2e().map(drop), &build_old_cairn, &install_packages])
 }
 
 fn install_packages() -> Result<()> {

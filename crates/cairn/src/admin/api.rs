@@ -93,6 +93,8 @@ pub enum Command {
     },
     /// Says that the registry has only restarted, so that nodes which went down with it stop waiting
     TrustRegistry,
+    /// Has every disk forget the future dates that wrong clocks gave to objects that are now deleted
+    ForgetFutureDates,
     /// Finishes an upgrade: turns on the new features, once every node runs a release that has them
     RaiseLevel,
     /// Starts verifying every byte on every disk now

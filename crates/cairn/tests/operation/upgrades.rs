@@ -40,6 +40,16 @@ fn restart(cluster: &mut Cluster, load: &Load, node: usize, as_old: bool) {
     cluster.admin(&["wait"]).unwrap();
 }
 
+/// Tags on buckets are the feature that waits for level 2.
+fn tag(cluster: &Cluster, node: usize) -> Result<(), String> {
+    let tags = format!("<Tag><Key>through</Key><Value>node-{node}</Value></Tag>");
+    let xml = format!("<Tagging><TagSet>{tags}</TagSet></Tagging>");
+    cluster.s3(node, "load").configure("tagging", &xml)?;
+    let read = cluster.s3(0, "load").get_bucket(&[("tagging", "")])?;
+    assert!(String::from_utf8(read).unwrap().contains(&format!("node-{node}")));
+    Ok(())
+}
+
 fn levels(status: &Status) -> (u8, Vec<u8>) {
     (status.level, status.nodes.iter().map(|node| node.max_level.unwrap_or(0)).collect())
 }
@@ -69,7 +79,10 @@ fn a_cluster_is_upgraded_node_by_node_under_load_and_no_request_fails() {
     }
     assert!(cluster.admin(&["status"]).unwrap().contains("Run `cairn admin raise-level`"));
     assert!(cluster.admin(&["raise-level"]).unwrap_err().contains("Nothing was done"));
+    let early = tag(&cluster, 1).unwrap_err();
+    assert!(early.starts_with("501") && early.contains("needs feature level 2"), "{early}");
     assert!(raise(&cluster).unwrap().contains("now at feature level 2"));
+    NODES.into_iter().for_each(|node| tag(&cluster, node).unwrap());
     let build = format!("cairn_build_info{{version=\"{}\"}} 1", env!("CARGO_PKG_VERSION"));
     for node in NODES {
         eventually("the metrics to show it", || {
