@@ -21,6 +21,7 @@ mod runbook;
 mod secrets;
 mod signals;
 mod upgrades;
+mod zones;
 
 /// What [`harness::Load`] gives when no request failed.
 const NO_FAILURES: [String; 0] = [];
