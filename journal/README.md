@@ -21,6 +21,7 @@ that passed all its tests could still lose data.
 | [Removing a bucket](removing-a-bucket.md) | Its keys are dropped only once most nodes know of the removal, and a read that finds an object reopens it. |
 | [Object tags](object-tags.md) | Tags are a key of their own for each version of an object. **Later** they came to be [found by an id](conditions-in-s3.md#tags), and not by the object's time. |
 | [Whose clock](whose-clock.md) | An upload's age goes by the median of several nodes' clocks. |
+| [A bound on dates marks an object](a-bound-on-dates-marks-an-object.md) | Where a date cannot tell two objects apart, the answer is withheld and the date stays true. |
 
 ## Healing, and the map
 
@@ -71,11 +72,13 @@ that passed all its tests could still lose data.
 | [Ready, and who is who](ready-and-who-is-who.md) | A node is ready when its own probes find quorums. A name moves to a new address only with the disks that go with it. |
 | [The layers of a node](the-layers-of-a-node.md) | The coordinator, the replicas and upkeep each own their state, above a small shared node. |
 | [The console](the-console.md) | Objects are shown through short-lived signed links, and never as pages. |
+| [A manual](a-manual.md) | The docs went from 50,600 words to half of that. [The protocol's corner cases](corner-cases-of-the-protocol.md) and [what the checks allow](what-the-checks-allow.md) moved here. |
+| [A Debian package](a-debian-package.md) | A template unit that is named after its node and never formats. Examples for nginx and HAProxy. |
 
 ## Speed and scale
 
 Only the first three entries were measured with the present rules for safety, or with a drive's real mechanics. In the others, every hard disk is the older, flat model.
-[docs/targets.md](../docs/targets.md) has the figures side by side.
+[docs/targets.md](../docs/targets.md) has the present figures, and [The figures up to 0.1.0](figures-up-to-0.1.0.md) the earlier ones, side by side.
 
 | Entry | Outcome |
 |---|---|
@@ -103,7 +106,8 @@ Only the first three entries were measured with the present rules for safety, or
 
 | Entry | Outcome |
 |---|---|
-| [An independent check](independent-check.md) | An audit from outside, repeated by people who wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
+| [An independent check](independent-check.md) | An audit from outside, repeated by models that wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
+| [Checking the proofs](checking-the-proofs.md) | The ten known issues that cannot be fixed all stay. Two of the proofs needed a further step. |
 | [Checking the promises again](checking-the-promises-again.md) | After [the fixes](bugs/README.md), a verdict on each of 86 promises. At the last outside check 43 were broken, and each names its cause. |
 | [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |
 | [The seeds that still fail](the-seeds-that-still-fail.md) | Eight campaigns took the failures from one run in 30,000 to one in 300,000. What each was, and which are open. |
