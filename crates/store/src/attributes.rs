@@ -4,6 +4,8 @@ use std::num::{NonZeroU32, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
 
+use crate::Extension;
+
 /// What a listing shows of an object, beside its key and size.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Encoded", into = "Encoded")]
@@ -19,6 +21,8 @@ pub struct Attributes {
     /// Its *date mark*: an earlier object of its name may have had any date up to this second, which
     /// is later than its own. Only wrong clocks lead to one.
     pub ambiguous_until_s: Option<NonZeroU64>,
+    /// What else its kind of key keeps in the index.
+    pub extension: Extension,
 }
 
 impl Attributes {
@@ -46,12 +50,15 @@ enum Extras {
     None,
     TagsId(NonZeroU32),
     DateMark(Option<NonZeroU32>, NonZeroU64),
+    Extended(Option<NonZeroU32>, Option<NonZeroU64>, Extension),
 }
 
 impl From<Attributes> for Encoded {
     fn from(attributes: Attributes) -> Self {
-        let Attributes { etag, parts, modified_ms, tags_id, ambiguous_until_s } = attributes;
+        let Attributes { etag, parts, modified_ms, tags_id, ambiguous_until_s, extension } =
+            attributes;
         let extras = match ambiguous_until_s {
+            _ if !extension.is_empty() => Extras::Extended(tags_id, ambiguous_until_s, extension),
             None => tags_id.map_or(Extras::None, Extras::TagsId),
             Some(until_s) => Extras::DateMark(tags_id, until_s),
         };
@@ -61,12 +68,17 @@ impl From<Attributes> for Encoded {
 
 impl From<Encoded> for Attributes {
     fn from(Encoded { etag, parts, modified_ms, extras }: Encoded) -> Self {
-        let (tags_id, ambiguous_until_s) = match extras {
-            Extras::None => (None, None),
-            Extras::TagsId(id) => (Some(id), None),
-            Extras::DateMark(id, until_s) => (id, Some(until_s)),
-        };
-        Self { etag, parts, modified_ms, tags_id, ambiguous_until_s }
+        let plain = Self { etag, parts, modified_ms, ..Self::default() };
+        match extras {
+            Extras::None => plain,
+            Extras::TagsId(id) => Self { tags_id: Some(id), ..plain },
+            Extras::DateMark(tags_id, until_s) => {
+                Self { tags_id, ambiguous_until_s: Some(until_s), ..plain }
+            }
+            Extras::Extended(tags_id, ambiguous_until_s, extension) => {
+                Self { tags_id, ambiguous_until_s, extension, ..plain }
+            }
+        }
     }
 }
 
@@ -79,10 +91,15 @@ mod tests {
     fn without_a_date_mark_the_bytes_are_those_of_earlier_releases() {
         for tags_id in [None, NonZeroU32::new(300)] {
             let (etag, parts, modified_ms) = ([7; 16], 2_u16, 1_800_000_000_000_u64);
-            let plain = Attributes { etag, parts, modified_ms, tags_id, ambiguous_until_s: None };
+            let plain = Attributes { etag, parts, modified_ms, tags_id, ..Attributes::default() };
             assert_eq!(encode(&plain), encode(&(etag, parts, modified_ms, tags_id)));
             let marked = Attributes { ambiguous_until_s: NonZeroU64::new(u64::MAX), ..plain };
-            assert_eq!([plain, marked].map(|it| decode(&encode(&it))), [Some(plain), Some(marked)]);
+            let extension = Extension::of(&"more").unwrap();
+            for it in
+                [plain, marked].into_iter().flat_map(|it| [it, Attributes { extension, ..it }])
+            {
+                assert_eq!(decode(&encode(&it)), Some(it));
+            }
         }
     }
 

@@ -93,7 +93,8 @@ impl Serialize for Entry {
                 if version.step_and_born.is_none()
                     && attributes.parts == 0
                     && attributes.tags_id.is_none()
-                    && attributes.ambiguous_until_s.is_none() =>
+                    && attributes.ambiguous_until_s.is_none()
+                    && attributes.extension.is_empty() =>
             {
                 let Attributes { etag, modified_ms, .. } = *attributes;
                 Stored::Plain { order: version.order, etag, modified_ms, chunk }

@@ -26,9 +26,10 @@ use crate::place::{ExtentId, Place};
 use crate::{Geometry, Label, OpenError, codec};
 
 const MAGIC: [u8; 8] = *b"CairnExt";
-const FORMAT: u32 = 3;
-/// The same, but for the last field of the manifest.
-const EARLIER_FORMAT: u32 = 2;
+const FORMAT: u32 = 4;
+/// Each later one only adds to this. Format 3 added the last field of the manifest, and format 4 more
+/// forms of index entry.
+const OLDEST_FORMAT: u32 = 2;
 const SIGNPOST: [u8; 8] = *b"CairnEnd";
 /// Stands in for the superblock while a disk is being formatted, and says that nothing on it
 /// matters.
@@ -99,7 +100,7 @@ impl Superblock {
             return Err(damaged());
         }
         match u32::from_le_bytes(*format) {
-            FORMAT | EARLIER_FORMAT => codec::take(&mut contents).ok_or_else(damaged),
+            OLDEST_FORMAT..=FORMAT => codec::take(&mut contents).ok_or_else(damaged),
             format => Err(OpenError::OtherFormat(format)),
         }
     }
@@ -143,7 +144,7 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    /// One of the earlier format lacks the last field, which is then zero.
+    /// One of format 2 lacks the last field, which is then zero.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         codec::decode(bytes).or_else(|| codec::decode(&[bytes, &[0]].concat()))
     }

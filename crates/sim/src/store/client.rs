@@ -13,7 +13,7 @@ use cairn_store::{
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 
-use super::oracle::{self, Object, Oracle, Written};
+use super::oracle::{self, Oracle, Written};
 use super::room::Claim;
 use super::{Allowance, Hazard, Pace};
 use crate::Violation;
@@ -119,7 +119,7 @@ impl Client {
             // Empty metadata is stored as a bare checksum, which no fault could be traced to.
             let is_safe = matches!(oracle.hazard, Hazard::Healthy | Hazard::Failing(_));
             let metadata = oracle.noise(if is_safe && named.len() % 2 == 0 { 0 } else { 20 });
-            let object = Object::new(body, metadata);
+            let object = oracle.object(body, metadata);
             object.cut_into(&pieces);
             (oracle.make(&key, 0, Value::Object(Rc::new(object))), named)
         };

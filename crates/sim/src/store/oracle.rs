@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use cairn_model::store::{Model, Value, Write};
-use cairn_store::{Attributes, Error, Header, Key, Stat, Version};
+use cairn_store::{Attributes, Error, Extension, Header, Key, Stat, Version};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -20,6 +20,7 @@ pub struct Object {
     /// To be read one after the other.
     pub body: Vec<Bytes>,
     pub metadata: Bytes,
+    pub extension_bytes: usize,
     /// For each way in which it was handed to the store, the pieces, with the metadata as one.
     pub cuts: RefCell<Vec<Vec<Bytes>>>,
 }
@@ -31,10 +32,6 @@ impl PartialEq for Object {
 }
 
 impl Object {
-    pub fn new(body: Vec<Bytes>, metadata: Bytes) -> Self {
-        Self { body, metadata, cuts: RefCell::default() }
-    }
-
     /// Notes that the store is given its body in these pieces.
     pub fn cut_into(&self, pieces: &[Bytes]) {
         self.cuts.borrow_mut().push([pieces, std::slice::from_ref(&self.metadata)].concat());
@@ -74,6 +71,8 @@ pub type Written = Write<Rc<Object>>;
 pub struct Oracle {
     pub model: Model<Key, Rc<Object>>,
     pub hazard: Hazard,
+    /// How long the extension of each new object is.
+    pub extension_bytes: usize,
     pub rng: Xoshiro256PlusPlus,
     pub counters: Counters,
     /// Every write ever made up for a key, as equal versions must have equal contents.
@@ -101,6 +100,7 @@ impl Oracle {
         Self {
             model: Model::default(),
             hazard: setup.hazard,
+            extension_bytes: 0,
             rng: Xoshiro256PlusPlus::seed_from_u64(setup.seed.rotate_left(32)),
             counters: Counters::default(),
             made: BTreeMap::new(),
@@ -118,6 +118,10 @@ impl Oracle {
 
     pub fn noise(&mut self, len: u32) -> Bytes {
         noise::draw(&mut self.rng, len as usize)
+    }
+
+    pub fn object(&self, body: Vec<Bytes>, metadata: Bytes) -> Object {
+        Object { body, metadata, extension_bytes: self.extension_bytes, cuts: RefCell::default() }
     }
 
     /// A write of `value` with a version `staleness` below the next, or the write that already
@@ -282,13 +286,15 @@ pub fn version(number: u64) -> Version {
     Version { epoch, counter: number % 8, writer, step: 0, born: epoch }
 }
 
-fn attributes(version: u64) -> Attributes {
-    Attributes { etag: [version as u8; 16], modified_ms: version, ..Attributes::default() }
+fn attributes(version: u64, object: &Object) -> Attributes {
+    let filling = object.extension_bytes.checked_sub(1).map(|it| vec![version as u8; it]);
+    let extension = filling.map(|it| Extension::of(&it).expect("it fits")).unwrap_or_default();
+    Attributes { etag: [version as u8; 16], modified_ms: version, extension, ..Default::default() }
 }
 
 pub fn header(key: &Key, number: u64, object: &Object) -> Header {
     let (key, metadata) = (key.clone(), object.metadata.clone());
-    Header { key, version: version(number), attributes: attributes(number), metadata }
+    Header { key, version: version(number), attributes: attributes(number, object), metadata }
 }
 
 fn describes(stat: Option<&Stat>, write: &Written) -> bool {
@@ -298,7 +304,7 @@ fn describes(stat: Option<&Stat>, write: &Written) -> bool {
             (None, Value::Tombstone) => true,
             (Some(stat), Value::Object(object)) => {
                 (stat.size_bytes, stat.attributes)
-                    == (object.size_bytes(), attributes(write.version))
+                    == (object.size_bytes(), attributes(write.version, object))
             }
             _ => false,
         }

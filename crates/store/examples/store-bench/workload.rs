@@ -68,8 +68,7 @@ pub fn header(object: u64, counter: u64) -> Header {
             etag: hash.to_le_bytes(),
             parts: 0,
             modified_ms: 1_800_000_000_000 + object,
-            tags_id: None,
-            ambiguous_until_s: None,
+            ..Attributes::default()
         },
         metadata: Bytes::new(),
     }
