@@ -63,3 +63,9 @@ Both have a scene in `loss_records.rs`, which fails on 6 seeds of 6 without its 
 
 - A rolled-back member still drops an unreadable write *above* the floor that both voters lack, [as before](bugs/a-restored-put-that-cannot-be-read-for-a-while.md). It is taken for a failed put, as it is on a former member once the floor has passed.
 - A member that copies a loss in a round still replaces its own older copy, if that is unreadable just then, and keeps its intact pieces. That is no hand-over, and was not staged.
+
+## Splitting the hand-over
+
+After these changes `hand_over.rs` had over 1,100 lines. It is now a folder: `facts.rs` asks the map and the members, `decision.rs` has four pure functions with a table of cases each, and `settle.rs`, `give.rs` and `send.rs` act.
+Facts that cost a call are still gathered only where they were, so `settle` alternates between asking and acting; to gather them all first would have changed the messages. What `give_to` decides among its calls is not yet pure.
+The printed traces were the same before and after, byte for byte, for 40 seeds of `cluster`, 20 of `restores`, and one seed of each scene in ten files that hand over (1.5 million lines).

@@ -8,7 +8,7 @@ errors, though their bytes lay intact in the old holders' files. Merely adding t
 **Cause.** A newcomer that finds no good copy takes the record of a loss, so that the move can end. The disk that has left then counted a copy that it could not
 read as handed over, once the members had its intact blocks. The block that failed two reads was erased, on one disk after another.
 
-**Fix.** A disk that has left keeps an object, a part or tags that it cannot read (`anti_entropy/unreadable.rs`). It lets go once two members have the value whole, or none lists it any more.
+**Fix.** A disk that has left keeps an object, a part or tags that it cannot read (`anti_entropy/hand_over/unreadable.rs`). It lets go once two members have the value whole, or none lists it any more.
 The move itself ends as before, and the partition's other keys are forgotten. `status` names the disk, counts what it keeps, and gives one key and the ways to end the wait.
 
 **Tests.** `a_move_erases_no_copy_that_cannot_be_read_just_then`, `any_one_of_the_unreadable_copies_mends_the_members_after_a_move` and

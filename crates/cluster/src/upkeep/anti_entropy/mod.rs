@@ -13,7 +13,6 @@
 
 mod compare;
 mod digests;
-mod gaps;
 mod gc;
 mod hand_over;
 mod listing;
@@ -23,14 +22,11 @@ mod recent;
 mod round;
 mod seal;
 mod search;
-mod silent;
 mod source;
-mod unreadable;
 mod witness;
 
 pub(super) use digests::Digests;
-pub(super) use hand_over::HandOver;
+pub(super) use hand_over::{HandOver, Unreadable};
 pub(super) use listing::PAGE_ENTRIES;
 pub(super) use partial_writes::PartialWrites;
 pub(super) use round::Lane;
-pub(super) use unreadable::Unreadable;

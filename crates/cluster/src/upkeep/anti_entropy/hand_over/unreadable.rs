@@ -11,9 +11,10 @@ use std::sync::Arc;
 use cairn_map::{Change, Epoch, Map, PartitionId};
 use cairn_store::{Key, Stat, Version};
 
-use super::HandOver;
+use super::decision::is_below;
 use super::gaps::Absentees;
-use super::hand_over::{Entry, Fate, is_below};
+use super::settle::Fate;
+use super::{Entry, HandOver};
 use crate::key::{self, Kind, Parsed};
 use crate::message::Refusal;
 use crate::pieces;
