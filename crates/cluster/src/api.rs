@@ -198,4 +198,7 @@ pub enum Error {
          or an upload may have been completed, so abort it (a possibly stale listing of uploads shows it)"
     )]
     PossiblyStale,
+    /// The cluster has yet to finish an upgrade.
+    #[error("{}", cairn_map::Refusal::NeedsLevel(*.0))]
+    NeedsLevel(cairn_map::Level),
 }

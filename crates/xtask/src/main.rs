@@ -11,7 +11,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use cairn_xtask::python::Client;
-use cairn_xtask::{cargo, debian, repository, run, sdk, side_by_side};
+use cairn_xtask::{cargo, debian, old_build, repository, run, sdk, side_by_side};
 use clap::Parser;
 
 /// The project's chores.
@@ -20,7 +20,7 @@ use clap::Parser;
 enum Task {
     /// Runs the unit tests, and the quick scenes on one seed. It installs nothing.
     Check,
-    /// Checks formatting, and runs clippy and ruff.
+    /// Checks formatting, and runs clippy, ruff and mypy.
     Lint,
     /// Installs what the tests need, and runs them all.
     Test {
@@ -76,7 +76,8 @@ fn main() -> Result<()> {
 }
 
 fn install_tools() -> Result<()> {
-    side_by_side(&[&|| sdk::s3s_e2e().map(drop), &install_packages])
+    let build_old_cairn = || old_build::cairn(old_build::UNOPENABLE).map(drop);
+    side_by_side(&[&|| sdk::s3s_e2e().map(drop), &build_old_cairn, &install_packages])
 }
 
 fn install_packages() -> Result<()> {
@@ -106,6 +107,9 @@ fn lint() -> Result<()> {
     debian::install()?;
     let ruff = Client::Ruff.programs()?.join("ruff");
     run(Command::new(ruff).args(["check", "--no-cache"]).current_dir(repository()))?;
+    let mypy = Client::Mypy.programs()?.join("mypy");
+    let options = ["--strict", "--ignore-missing-imports", "--cache-dir=/dev/null", "tools"];
+    run(Command::new(mypy).args(options).current_dir(repository()))?;
     // In a folder of its own, so that it need not wait for another build.
     run(cargo()
         .args(["clippy", "--workspace", "--all-targets", "--target-dir"])

@@ -246,6 +246,9 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             that sends its old date gets 304 for If-Modified-Since, and passes If-Unmodified-Since, \
             though the bytes have changed. Empty such clients' caches. No object is lost."
             .into(),
+        Command::RaiseLevel => "After this, no node can go back to a release that lacks the new \
+            features."
+            .into(),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)
         | Command::Undrain(_)

@@ -1,6 +1,7 @@
 //! A cluster of real processes, from `cairn dev` or from `cairn setup`.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -21,6 +22,8 @@ pub struct Cluster {
     /// Its `cluster.json`.
     pub manifest: Manifest,
     dev: Option<Process>,
+    /// The binary that runs `dev`.
+    program: PathBuf,
     /// The nodes that were not started by `dev`.
     own: BTreeMap<usize, Process>,
     folder: TempDir,
@@ -31,7 +34,13 @@ impl Cluster {
     /// Runs `cairn dev` with `options` on a fresh folder and free ports, until it is whole.
     /// Disks are of 256 MiB unless `options` say otherwise.
     pub fn dev(options: &[&str]) -> Self {
+        Self::dev_of(cairn().get_program().as_ref(), options)
+    }
+
+    /// The same, with another build of Cairn.
+    pub fn dev_of(program: &Path, options: &[&str]) -> Self {
         let mut cluster = Self::empty();
+        cluster.program = program.into();
         let small = ["--disk-size", "256MiB"];
         let size = if options.contains(&small[0]) { &[][..] } else { &small };
         cluster.start_dev(&[options, size].concat());
@@ -79,6 +88,7 @@ impl Cluster {
         Self {
             manifest: Manifest::default(),
             dev: None,
+            program: cairn().get_program().into(),
             own: BTreeMap::new(),
             folder,
             ports: Ports::claim(),
@@ -133,7 +143,7 @@ impl Cluster {
 
     /// `cairn dev` on this cluster's folder and ports.
     pub fn dev_command(&self) -> Command {
-        let mut command = cairn();
+        let mut command = Command::new(&self.program);
         command
             .arg("dev")
             .arg("--dir")
@@ -192,9 +202,15 @@ impl Cluster {
 
     /// Runs a node's `command` with more `options`, as a tool would, and does not wait.
     pub fn spawn(&mut self, node: usize, options: &[&str]) {
+        self.spawn_program(cairn().get_program(), node, options);
+    }
+
+    /// The same, with another build.
+    pub fn spawn_program(&mut self, program: &OsStr, node: usize, options: &[&str]) {
         let entry = &self.manifest.nodes[node];
         let log = self.folder().join(format!("{}.log", entry.name));
-        let process = Process::spawn(cairn().args(&entry.command[1..]).args(options), &log);
+        let process =
+            Process::spawn(Command::new(program).args(&entry.command[1..]).args(options), &log);
         if let Some(file) = &entry.pid_file {
             fs::write(file, process.pid().to_string()).unwrap();
         }

@@ -19,7 +19,7 @@ use crate::{
 };
 
 old_struct! {
-    Map9 => Map = Map::new(ClusterId(0), (0, 0));
+    Map9 => Map = Map::blank();
     cluster: ClusterId,
     hash_key: (u64, u64),
     // Only simulations set it.
@@ -137,8 +137,8 @@ old_struct! {
     grouping_depth: u8,
     closing: Option<Epoch>,
     in_doubt: bool,
-    access: BucketAccess9,
-    cors: Bytes,
+    access: BucketAccess9 => |bucket, access| bucket.give(access.into()),
+    cors: Bytes => |bucket, cors| bucket.settings.cors = cors,
 }
 
 old_struct! {
