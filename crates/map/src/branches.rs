@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
+use crate::checksum::{Sum, Table};
 use crate::{DiskId, Epoch, Map, PartitionId, PartitionSet, Refusal, Timeline, Trouble};
 
 /// One history, and what disks have of its writes.
@@ -71,6 +72,19 @@ impl Branches {
     fn nearest(&self, timeline: &Timeline) -> Option<(usize, Epoch)> {
         let shared = self.admitted.iter().map(|it| it.timeline.last_shared(timeline));
         shared.enumerate().rev().max_by_key(|&(_, epoch)| epoch)
+    }
+}
+
+/// Timelines are long, so only their ends count. Nearly every disk adds to the first branch.
+impl Table for Branches {
+    fn compare(&self, after: &Self, sum: &mut Sum) {
+        let ends = |it: &Self| Vec::from_iter(it.admitted.iter().map(|it| it.timeline.last));
+        let written =
+            |it: &Self| it.admitted.front().map(|it| it.written.clone()).unwrap_or_default();
+        sum.value(&self.partition_count, &after.partition_count);
+        sum.value(&ends(self), &ends(after));
+        sum.map(&written(self), &written(after));
+        sum.map(&self.diverged, &after.diverged);
     }
 }
 
