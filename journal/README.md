@@ -38,6 +38,7 @@ that passed all its tests could still lose data.
 | [Placement](placement.md) | A table that is kept even by apportionment, and not a hash. The worst disk is within 1.4% of its share. |
 | [The registry](registry.md) | A digest is chained through the map's changes, and each node keeps one watch open on etcd. |
 | [When the registry forgets](when-the-registry-forgets.md) | The first node to notice a restored registry ends its log. The race that this left was **later** [closed](two-histories.md). |
+| [Histories that have both written](histories-that-both-wrote.md) | Each disk keeps a timeline. One whose partition another history has written to stays closed until an operator chooses. |
 | [Following the runbooks](following-the-runbooks.md) | Three steps of the guide did not work as written, and several lacked a sentence. A second pass found that a slow backup lacked objects. |
 | [Buckets on the disks](buckets-on-the-disks.md) | Each disk keeps a catalog of buckets, so that objects outlast a registry and folders that all go back. |
 | [Two histories](two-histories.md) | Nodes vow to one history of the map, and a change of its shape needs most of them. So a restored registry costs only errors. |

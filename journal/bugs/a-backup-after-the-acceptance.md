@@ -64,6 +64,6 @@ A tester broke that in two ways, on real nodes. In each, an ordinary outage long
 - Unfinished uploads are not handed over: `known_issue_an_unfinished_upload_on_a_backup_that_comes_after_the_acceptance_is_dropped`. No fix can open them again. Compare a run in which the upload outlived the loss, was completed,
   and its object deleted, with the tombstones dropped. Members and backup hold the same bytes in both, and a second completion would bring a deleted object back. A disputed upload can only be aborted, so that would save nothing.
 - An acceptance that a release before format 9 made is not on record.
-- A member that was away at an acceptance, and has yet to open under a release that keeps the note, is taken to have been heard, and drops what only it has: `known_issue_a_member_that_missed_an_acceptance_under_an_earlier_release_drops_the_last_copy`. Taking it for away was tried, and brought deleted objects back as disputed in every upgraded cluster that had had an acceptance.
+- **Fixed later.** A member that was away at an acceptance, and had yet to open under a release that keeps the note, was taken to have been heard, and dropped what only it had. Taking it for away had been tried and taken back, as it may bring deleted objects back as disputed in an upgraded cluster that has had an acceptance. The two runs look alike, so both now give that error: `a_member_that_missed_an_acceptance_under_an_earlier_release_keeps_the_last_copy` and `a_disk_that_took_part_in_an_acceptance_under_an_earlier_release_disputes_a_deleted_value`.
 - By reading, and one attempt did not show it: an image that such an earlier release made after an acceptance
   counts as from before it, if the disk had neither raised its stamp nor vowed since. Its deleted objects are then disputed.

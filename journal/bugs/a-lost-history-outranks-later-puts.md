@@ -1,6 +1,6 @@
 # A disk that was declared lost after a restore returns, and undoes later puts
 
-Kind: lost data. Status: partly fixed. Found by: the simulator's random runs.
+Kind: lost data. Status: fixed. Found by: the simulator's random runs.
 
 ## How it showed
 
@@ -63,16 +63,18 @@ If the restored cluster raised its floor before the lost history's disks returne
 **Fix.** No floor is lowered. A tombstone from a skipped epoch is handed over where a member has an older value, born anew at the floor. It gives way to a later conditional write.
 And a floor from a skipped epoch counts as [forgotten](accepting-after-a-forgotten-floor.md), so its witnesses have those values disputed.
 
-**Test.** `a_floor_that_has_leapt_over_a_delete_does_not_undo_it` and `a_floor_that_has_leapt_over_a_dropped_tombstone_has_its_value_disputed` fail without it. `a_delete_that_a_floor_has_leapt_over_undoes_no_later_put` guards it.
+**Test.** `a_floor_that_has_leapt_over_a_delete_does_not_undo_it` and `a_floor_that_has_leapt_over_a_dropped_tombstone_does_not_undo_its_delete` fail without it. `a_delete_that_a_floor_has_leapt_over_undoes_no_later_put` guards it.
 
 **Cost.** A claim or a copy for each such delete. As for puts, the rule ends when a floor next rises after the rebuild, so it covers the disks that answer the roll call.
 
 ## What is left
 
-A put is still undone in two cases. Both have a test in `registry_runs.rs`.
+**Later:** [histories that have both written are no longer merged](../histories-that-both-wrote.md), which closes all that follows. The scenes are now in `two_histories.rs`. Each demands an error, and the right value after the remedy.
 
-- **The lost history was rebuilt more often than the restored one**: `known_issue_a_lost_history_that_was_rebuilt_undoes_a_put`.
-- **It had leapt, and most clocks went back to before that**: `known_issue_a_lost_history_that_has_leapt_undoes_a_put_if_the_clocks_went_back_too`. Nothing in reach then differs from the moment of that leap, so no rule can be sure to go further.
+A put was still undone in two cases.
+
+- **The lost history was rebuilt more often than the restored one**: `a_lost_history_that_was_rebuilt_undoes_no_put`.
+- **It had leapt, and most clocks went back to before that**: `a_lost_history_that_has_leapt_undoes_no_put_if_the_clocks_went_back_too`. Nothing in reach then differs from the moment of that leap, so no rule can be sure to go further.
 
 Tried for the first, and not kept: rebuilds go to the time of day as leaps do, and no further. That mends the scene. But then a rebuild rests on the clocks, which it never did, and
 `a_rebuild_is_beyond_a_leap_that_its_copies_never_saw_whatever_the_clocks_say` loses a put. Without clocks one of the two must fail, as a leap and a rebuild from one backup cannot each be beyond the other.

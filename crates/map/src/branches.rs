@@ -123,11 +123,17 @@ impl Map {
         }
         // An earlier release made this rebuild, and kept no record.
         let (at, shared) = self.branches.nearest(&branch.timeline).ok_or(Refusal::AlreadySo)?;
+        // What has been written since the roll call is on no record, and may be the earlier.
+        let is_late = branch.timeline.first_restart_after(shared).is_some_and(|restart| {
+            branch.written_after(Epoch(restart.0 - 1)).any(|id| !self.awaits_roll_call(id))
+        });
         let (admitted, mut branch) = (&mut self.branches.admitted, branch.clone());
         let nearest = admitted[at].clone();
         branch.timeline.complete(shared, &nearest.timeline);
         if admitted.iter().any(|it| branch.conflicts_with(it)) {
             return Err(Refusal::Diverged);
+        } else if is_late {
+            return Err(Refusal::MissedRollCall);
         }
         if shared == branch.timeline.last {
             branch.timeline = nearest.timeline.clone();

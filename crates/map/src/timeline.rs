@@ -90,6 +90,13 @@ impl Timeline {
         unshared.filter(|&epoch| Some(epoch) > shared).min()
     }
 
+    /// The first epoch after `epoch` in which a disk opened, or that was skipped. A history that went on
+    /// from a backup has one before its first write.
+    pub(crate) fn first_restart_after(&self, epoch: Epoch) -> Option<Epoch> {
+        let openings = self.openings.values().map(|it| it.epoch);
+        openings.chain(self.skips.iter().map(|it| it.start)).filter(|&it| it > epoch).min()
+    }
+
     /// Leaves out what a timeline has that shares all up to `epoch`, but for enough to show that.
     pub(crate) fn abridge(&mut self, epoch: Epoch) {
         let digests = self.digests.range(Self::block_of(epoch)..);

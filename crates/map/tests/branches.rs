@@ -62,10 +62,16 @@ impl History {
 
 /// What a map that is rebuilt from `copy` says to each disk in turn.
 fn admitted<const N: usize>(copy: &History, disks: [(&History, u32); N]) -> [bool; N] {
-    let mut map = copy.1.rebuilt(Epoch(1 << 42));
+    admitted_by(copy.1.rebuilt(Epoch(1 << 42)).with_roll_call(&[], &[]), disks)
+}
+
+fn admitted_by<const N: usize>(mut map: Map, disks: [(&History, u32); N]) -> [bool; N] {
     disks.map(|(history, partition)| {
         let (rebuilt_at, branch) = (map.rebuilt_at(), history.branch(&map, partition));
-        map.apply(&[Change::AdmitBranch { rebuilt_at, branch }]) != Err(Refusal::Diverged)
+        matches!(
+            map.apply(&[Change::AdmitBranch { rebuilt_at, branch }]),
+            Ok(()) | Err(Refusal::AlreadySo)
+        )
     })
 }
 
@@ -130,6 +136,17 @@ fn an_opening_tells_histories_apart_when_their_digests_are_gone() {
             );
         }
     }
+}
+
+#[test]
+fn a_disk_that_missed_the_roll_call_is_refused_only_for_writes_after_a_restart_that_nobody_knows_of()
+ {
+    let (past, copy) = (History::new(), History::new().open(2).steps(5));
+    let (further, opened) = (copy.clone().steps(5), copy.clone().open(3));
+    let leapt = copy.clone().follow(&registry::leap(1 << 40));
+    let map = || copy.1.rebuilt(Epoch(1 << 42));
+    assert_eq!(admitted_by(map(), [(&past, 0), (&copy, 0), (&further, 0)]), [true; 3]);
+    assert_eq!(admitted_by(map(), [(&opened, 0), (&leapt, 1)]), [false; 2]);
 }
 
 #[test]

@@ -48,7 +48,7 @@ impl Host {
         let mut serving = self.serving.lock().clone();
         serving.retain(|_, disk| disk.is_admitted_by(map));
         let is_away = |disk: &Disk| {
-            let is_here = serving.contains_key(&disk.id) || self.has_diverged(disk.id);
+            let is_here = serving.contains_key(&disk.id) || self.divergence(disk.id, map).is_some();
             !disk.is_lost() && disk.opened_at > Epoch(0) && !is_here
         };
         let are_known = self.slots.read(|slots| slots.values().all(|it| it.is_known(&serving)))

@@ -984,6 +984,10 @@ fn a_registry_from_after_a_rebuild_and_a_removal_does_not_erase_what_another_his
 
         removed.restore(&stage);
         stage.machines().iter().for_each(|machine| machine.start());
+        // They have missed its roll call, and only another can show that nobody else has written.
+        until("all have diverged", || crate::two_histories::diverged(&stage) == [A, B, C]).await?;
+        stage.order(REBUILD).await?;
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
         sleep(ms(10_000)).await;
         stage.operate(READER, Operation::AcceptSurvivors).await.ok();
         stage.until_whole().await?;

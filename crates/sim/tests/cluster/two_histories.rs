@@ -56,13 +56,16 @@ async fn outlive_a_lost_history(
     if !rebuilds_first {
         return expect_to_outlast_the_return(&stage, A, later).await;
     }
-    // It has no writes of the rebuilt map's epochs, which sort above all of its own.
+    expect_to_outlast_a_late_return(&stage, later).await
+}
+
+/// The registry was rebuilt without A, so A asks for no rebuild.
+async fn expect_to_outlast_a_late_return(stage: &Stage, later: Value) -> Played {
     stage.machine(A).start();
-    stage.until_whole().await?;
-    match stage.client(READER).get(KEY).await.expect("the cluster is whole") {
-        found if found == Some(later) => Ok(()),
-        _ => Err(undone()),
-    }
+    until("it has diverged", || diverged(stage) == [A]).await?;
+    expect_divergence(stage, &[A]).await?;
+    give_up_the_diverged(stage).await?;
+    expect_service(stage, later).await
 }
 
 fn undone() -> Violation {
@@ -325,6 +328,36 @@ fn a_history_that_was_rebuilt_under_slow_clocks_keeps_its_put_against_one_that_h
     });
 }
 
+/// The rebuilt history has the earlier put, and is restored once more. A has only its later one.
+#[test]
+fn a_rebuilt_history_that_is_restored_does_not_undo_a_later_put_of_another() {
+    holds_thanks_to(Rule::OneHistory, async |stage| {
+        let first = Backup::with_drives_of(&stage, &[A, B, C]).await;
+        cut_all_power(&stage);
+        stage.registry.restore(State::default());
+        go_on_without_a(&stage, Word::Rebuild).await?;
+        let earlier = put_at_once(&stage).await?;
+        let rebuilt = Backup::with_drives_of(&stage, &[B, C]).await;
+
+        first.restore(&stage);
+        start(&stage, FOUNDERS);
+        let later = put_at_once(&stage).await?;
+        stage.until_whole().await?;
+        rebuilt.restore(&stage);
+        start(&stage, FOUNDERS);
+        sleep(ms(10_000)).await;
+        if stage.client(READER).hanging_up_after(ms(2000)).get(KEY).await == Ok(Some(earlier)) {
+            return Err(undone());
+        }
+        expect_divergence(&stage, &[A]).await?;
+        assert_eq!(exported(&stage, A), Some(later.bytes(0..later.size_bytes).to_vec()));
+        give_up_the_diverged(&stage).await?;
+        // The operator puts it back from the export.
+        let put_back = put_at_once(&stage).await?;
+        expect_service(&stage, put_back).await
+    });
+}
+
 /// The restored machines take it to be an hour before the lost history.
 async fn outlive_with_slow_clocks(stage: Stage, has_leapt: bool, word: Word) -> Played {
     let backup = Backup::with_drives_of(&stage, &[B, C]).await;
@@ -345,8 +378,7 @@ async fn outlive_with_slow_clocks(stage: Stage, has_leapt: bool, word: Word) -> 
     if word != Word::Rebuild {
         return expect_to_outlast_the_return(&stage, A, later).await;
     }
-    stage.machine(A).start();
-    expect_to_stay(&stage, later).await
+    expect_to_outlast_a_late_return(&stage, later).await
 }
 
 #[test]

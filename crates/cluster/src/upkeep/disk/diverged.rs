@@ -24,6 +24,15 @@ pub(super) struct Divergence {
     pub advice: String,
     /// Whether an operator has been told before, and the map does not count on the disk.
     pub may_be_replaced: bool,
+    pub verdict: Verdict,
+}
+
+/// What holds for a diverged disk until the registry is rebuilt again.
+#[derive(Clone, Copy)]
+pub(in crate::upkeep) struct Verdict {
+    rebuilt_at: Epoch,
+    /// Whether it has only missed the roll call, so that another rebuild may admit both sides.
+    pub is_late: bool,
 }
 
 impl DiskOpener<'_> {
@@ -42,18 +51,22 @@ impl DiskOpener<'_> {
         let disk = (label, timeline.last);
         // An operator has chosen the other side, so it does not matter who comes first this time.
         let is_given_up = map.has_diverged(disk) && self.member(label, map).is_none();
+        let mut is_late = false;
         if !is_given_up {
             let written = last_written(host, store, &timeline, map).await?;
             let branch = host.node.map().branch(timeline, &written);
             self.let_the_copys_side_go_first(label, &branch, map).await;
             match host.insist(Change::AdmitBranch { rebuilt_at, branch }).await {
                 Ok(()) | Err(Refusal::AlreadySo) => return Ok(None),
-                Err(Refusal::Diverged) => self.cast_doubt(disk, written, map).await?,
+                Err(Refusal::Diverged) => {}
+                Err(Refusal::MissedRollCall) => is_late = true,
                 Err(refusal) => return Err(refusal.into()),
             }
+            self.cast_doubt(disk, written, map).await?;
         }
         tracing::warn!(path = "disk-diverged", "{label} has served in another history");
-        Ok(Some(Divergence { advice: self.advice(label, map), may_be_replaced: is_given_up }))
+        let (advice, verdict) = (self.advice(label, is_late, map), Verdict { rebuilt_at, is_late });
+        Ok(Some(Divergence { advice, may_be_replaced: is_given_up, verdict }))
     }
 
     /// The disk, if `map` counts on the one that is here.
@@ -89,7 +102,7 @@ impl DiskOpener<'_> {
         host.guard.secure(host.node.map().shape()).await.map_err(|_| unratified())
     }
 
-    fn advice(&self, label: DiskId, map: &Map) -> String {
+    fn advice(&self, label: DiskId, is_late: bool, map: &Map) -> String {
         let (node, path) = (&self.host.name, &self.spec.path);
         let what = format!(
             "{label} has diverged: after a restore, it and other disks took writes apart from each \
@@ -100,19 +113,35 @@ impl DiskOpener<'_> {
                    need";
         match self.member(label, map) {
             None => format!("{what}. Then {end}"),
-            Some(DiskId(number)) => format!(
-                "{what}. Then run `cairn admin declare-lost {node} {number}`, {end}. To keep its side \
-                 instead, stop the nodes of the other side, run `cairn admin rebuild-registry \
-                 --without THEIR,NAMES`, and restart this node"
-            ),
+            Some(DiskId(number)) => {
+                let instead = match is_late {
+                    true => {
+                        "If the others have not written to its partitions, you can keep both: \
+                         run `cairn admin rebuild-registry`"
+                    }
+                    false => {
+                        "To keep its side instead, stop the nodes of the other side, run `cairn admin \
+                         rebuild-registry --without THEIR,NAMES`"
+                    }
+                };
+                format!(
+                    "{what}. Then run `cairn admin declare-lost {node} {number}`, {end}. {instead}, \
+                     and restart this node"
+                )
+            }
         }
     }
 }
 
 impl Host {
-    /// Whether one of this node's devices is the diverged `disk`.
-    pub(in crate::upkeep) fn has_diverged(&self, disk: DiskId) -> bool {
-        self.slots.read(|slots| slots.values().any(|it| it.diverged == Some(disk)))
+    /// What `map` has said to `disk`, if one of this node's devices is that disk and has diverged.
+    pub(in crate::upkeep) fn divergence(&self, disk: DiskId, map: &Map) -> Option<Verdict> {
+        self.slots.read(|slots| {
+            let mut diverged = slots.values().filter_map(|it| it.diverged);
+            diverged
+                .find(|(id, it)| *id == disk && it.rebuilt_at == map.rebuilt_at())
+                .map(|it| it.1)
+        })
     }
 }
 
