@@ -161,7 +161,7 @@ impl Checksum {
             (Ok(digest), Ok(parts)) if digest.len() == algorithm.digest_bytes() => {
                 Ok(Self { algorithm, digest: digest.into(), parts })
             }
-            _ => Err(s3_error!(InvalidRequest, "the value of {} is invalid", algorithm.header())),
+            _ => Err(s3_error!(BadDigest, "the value of {} is malformed", algorithm.header())),
         }
     }
 
@@ -194,11 +194,6 @@ impl Checksum {
         self.confirms(claimed).then_some(()).ok_or_else(|| {
             s3_error!(BadDigest, "the {name} that was sent is {claimed}, but the bytes give {self}")
         })
-    }
-
-    /// The same, but written with no number of parts.
-    pub fn without_count(self) -> Self {
-        Self { parts: 0, ..self }
     }
 
     /// What it covers.

@@ -24,7 +24,8 @@ const MAX_BYTES: usize = 64 * 1024;
 const MAX_REPEATED_BYTES: usize = 4 * 1024;
 const MAX_NAMES: usize = 100;
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
-const VARY: &str = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
+/// What the answers from a bucket with rules depend on.
+pub const VARY: &str = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
 
 /// A bucket's rules. The first that matches a request applies.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -4,8 +4,8 @@
 //!
 //! 1. `listener` accepts the connection, `clients` accounts for what it holds, and `frontend` names
 //!    and counts each request on it.
-//! 2. `guard` checks the signature and the key's rights, and refuses anything that would not be
-//!    honoured in full.
+//! 2. `guard` checks the signature and the key's rights, refuses what S3 would do and Cairn would
+//!    not, and drops what asks for nothing.
 //! 3. `s3s` parses what is left into a typed input, and later writes the answer. Gets, heads, puts
 //!    and deletes of one object skip this step.
 //! 4. `operations` carries it out on the coordinator, reading any body through `payload`.
@@ -15,6 +15,7 @@
 //!
 //! This crate knows nothing of quorums or extents. `docs/s3.md` lists what is supported.
 
+mod acl;
 mod checksum;
 mod clients;
 mod config;

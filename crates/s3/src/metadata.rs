@@ -2,7 +2,7 @@
 //!
 //! A record is one byte that names its format, then a `postcard` struct. An empty record means
 //! the default, so an object that has no headers and no checksum pays nothing. An [`Annex`] may
-//! follow, which a plain get does not decode.
+//! follow, which a plain get decodes only to count its tags.
 
 use std::borrow::Cow;
 
@@ -18,6 +18,10 @@ use crate::parts::Layout;
 use crate::tags::Tags;
 
 const FORMAT: u8 = 1;
+
+/// Follows an annex that has tags, and says that they are the object's own. Without it, an earlier
+/// release may have changed them and kept the new ones apart.
+const TAGS_ARE_CURRENT: u8 = 1;
 
 /// The standard headers that are stored with an object, and returned with it.
 pub const STANDARD_HEADERS: [HeaderName; 6] = [
@@ -44,6 +48,15 @@ pub struct ObjectRecord {
     /// A fingerprint of the completion that made this object, so that repeating it can succeed
     /// again. Earlier releases stored the upload's id.
     pub upload: Option<u128>,
+}
+
+impl ObjectRecord {
+    /// Reads stored bytes, and counts the object's tags if it has any that are known to be current.
+    pub fn decode_with_tag_count(bytes: &[u8]) -> S3Result<(Self, Option<usize>)> {
+        let (record, rest) = split(bytes)?;
+        let annex = rest.strip_suffix(&[TAGS_ARE_CURRENT]).map(postcard::from_bytes::<Annex>);
+        Ok((record, annex.and_then(Result::ok).map(|annex| annex.tags.count())))
+    }
 }
 
 /// The metadata of an object that has this content type and nothing else, for those who put one
@@ -99,7 +112,10 @@ pub trait Record: Default + PartialEq + Serialize + DeserializeOwned {
         if *annex == Annex::default() {
             return self.encode();
         }
-        postcard::to_extend(&(self, annex), vec![FORMAT]).expect("a vector has room").into()
+        let mut bytes =
+            postcard::to_extend(&(self, annex), vec![FORMAT]).expect("a vector has room");
+        bytes.extend((annex.tags.count() > 0).then_some(TAGS_ARE_CURRENT));
+        bytes.into()
     }
 
     /// Reads stored bytes.
@@ -207,6 +223,8 @@ fn without_aws_chunked(encodings: &[u8]) -> Cow<'_, [u8]> {
 
 #[cfg(test)]
 mod tests {
+    use s3s::header::X_AMZ_TAGGING;
+
     use super::*;
     use crate::checksum::Algorithm;
 
@@ -224,6 +242,21 @@ mod tests {
             b"\x01\x01\x10content-encoding\x04gzip\x01\x01\x04\x01\x02\x03\x04\x07\x01\x09";
         assert_eq!(record.encode(), stored[..]);
         assert_eq!(ObjectRecord::decode(stored).unwrap(), record);
+    }
+
+    #[test]
+    fn tags_that_an_earlier_release_may_have_replaced_are_not_counted() {
+        let headers = HeaderMap::from_iter([(X_AMZ_TAGGING, HeaderValue::from_static("a=1&b=2"))]);
+        // The second ends with the same byte as an annex of this release.
+        let counted = Checksum::parse(Algorithm::Crc32, "AQIDBA==-1").unwrap();
+        for layout in [Layout::default(), Layout::new(vec![1], vec![counted])] {
+            let annex = Annex { tags: Tags::in_headers(&headers).unwrap(), layout };
+            let stored = ObjectRecord::default().encode_with_annex(&annex);
+            let earlier = postcard::to_extend(&(ObjectRecord::default(), &annex), vec![FORMAT]);
+            let count = |bytes: &[u8]| ObjectRecord::decode_with_tag_count(bytes).unwrap().1;
+            assert_eq!((count(&stored), count(&earlier.unwrap())), (Some(2), None));
+            assert_eq!(ObjectRecord::decode_with_annex(&stored).unwrap().1, annex);
+        }
     }
 
     #[test]

@@ -11,7 +11,9 @@ use crate::{Clients, Config, Limits, Listener};
 
 /// Serves S3 for one node.
 pub struct Server {
-    frontend: Arc<Frontend>,
+    coordinator: Arc<Coordinator>,
+    config: Config,
+    metrics: Arc<Metrics>,
     clients: Arc<Clients>,
 }
 
@@ -23,9 +25,10 @@ impl Server {
         limits: Limits,
         registry: &mut Registry,
     ) -> Self {
-        let metrics = Arc::new(Metrics::register(registry));
         Self {
-            frontend: Arc::new(Frontend::new(coordinator, config, metrics)),
+            coordinator,
+            config: config.clone(),
+            metrics: Arc::new(Metrics::register(registry)),
             clients: Clients::new("s3", limits, registry),
         }
     }
@@ -33,6 +36,8 @@ impl Server {
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
     /// grace. Stop the node only after this returns.
     pub async fn serve(self, listener: Listener, stop: impl Future<Output = ()>) {
-        listener.serve(self.frontend, self.clients, stop).await;
+        let Self { coordinator, config, metrics, clients } = self;
+        let frontend = Frontend::new(coordinator, &config, listener.tls.is_some(), metrics);
+        listener.serve(Arc::new(frontend), clients, stop).await;
     }
 }

@@ -62,6 +62,11 @@ impl Tags {
         Ok(Self(tags))
     }
 
+    /// How many there are.
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// For an answer in XML.
     pub fn into_set(self) -> Vec<Tag> {
         self.0.into_iter().map(|(key, value)| Tag { key: Some(key), value: Some(value) }).collect()

@@ -16,6 +16,8 @@ const RESERVED_IN_PATH: &AsciiSet = &RESERVED.remove(b'/');
 
 /// The id of an object's version where there is no versioning.
 pub const NULL_VERSION: &str = "null";
+/// The id and the name of the one account that all access keys belong to.
+pub const ACCOUNT: &str = "cairn";
 /// What every XML answer begins with.
 pub const XML_DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 /// The content type of every XML answer.

@@ -209,8 +209,7 @@ fn a_key_that_has_created_too_many_buckets_is_refused_until_it_is_allowed_again(
     let refusal = cluster.s3(0, "one-more").create_bucket().unwrap_err();
     assert!(refusal.starts_with("400") && refusal.contains("TooManyBuckets"), "{refusal}");
     // Some clients try to create their bucket before each upload.
-    let refusal = cluster.s3(0, "last").create_bucket().unwrap_err();
-    assert!(refusal.contains("BucketAlreadyOwnedByYou"), "{refusal}");
+    cluster.s3(0, "last").create_bucket().unwrap();
     cluster.s3(0, "last").put("key", b"value").unwrap();
 
     cluster.admin(&["may-create-buckets", &key, "true"]).unwrap();

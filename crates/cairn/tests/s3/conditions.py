@@ -25,6 +25,16 @@ class ConditionalWrite:
         self.write("key", b"second", IfNoneMatch="*")
         self.assert_holds("key", b"second")
 
+    def test_if_none_match_spares_only_the_objects_that_it_names(self):
+        self.write("key", b"first", IfNoneMatch=OLD)
+        self.put("key", b"old")
+        for named in OLD, f"W/{OLD}", OLD.strip('"'):
+            self.assert_unmet("PreconditionFailed", "key", IfNoneMatch=named)
+        self.assert_fails("InvalidArgument", self.write, "key", b"never", IfNoneMatch='"*"')
+        self.assert_holds("key", b"old")
+        self.write("key", b"new", IfNoneMatch=OTHER)
+        self.assert_holds("key", b"new")
+
     def test_if_match_replaces_only_the_object_that_it_names(self):
         self.put("key", b"old", Metadata={"kept": "yes"})
         before = self.third.head_object(**self.at("key"))

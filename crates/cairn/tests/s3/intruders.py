@@ -97,7 +97,7 @@ class EveryS3Operation(Test):
                 keys |= {CREATION: creator} | holders
                 senders = {"no key": ANONYMOUS} | {who: key.s3 for who, key in keys.items()}
                 if (need, acl) == (READ, "public-read"):
-                    allowed = list(senders)
+                    allowed = list(keys if name == "GetObjectAcl" else senders)
                 elif need in RIGHTS:
                     allowed = RIGHTS[RIGHTS.index(need) :]
                 else:
@@ -149,7 +149,7 @@ class Rights(Test):
         key.client(ENDPOINTS[1]).put_object(**scene.free, Key="key")
         listed = {bucket["Name"] for bucket in key.s3.list_buckets()["Buckets"]}
         self.assertEqual(listed, {self.bucket, scene.names[2]})
-        self.assert_fails("BucketAlreadyOwnedByYou", key.s3.create_bucket, **scene.free)
+        key.s3.create_bucket(**scene.free)
         self.assert_fails("BucketAlreadyExists", key.s3.create_bucket, **scene.bucket)
 
         command("may-create-buckets", id=key.id, allowed=False)

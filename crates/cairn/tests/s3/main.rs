@@ -183,6 +183,16 @@ fn an_unusual_request_is_honoured_or_refused() {
 }
 
 #[test]
+fn extras_are_passed_over_unless_something_hangs_on_them() {
+    run("extras", &cluster(&[]));
+}
+
+#[test]
+fn ordinary_clients_are_understood_and_find_the_fields_that_they_expect() {
+    run("dialects", &cluster(&[]));
+}
+
+#[test]
 fn a_version_2_url_and_a_plus_have_only_one_reading() {
     run("one_reading", &cluster(&[]));
 }

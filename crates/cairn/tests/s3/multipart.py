@@ -198,6 +198,7 @@ class Multipart(BucketTest):
                 "ContentLength": len(body),
                 "ContentRange": f"bytes {start}-{start + len(body) - 1}/{len(WHOLE)}",
                 "ChecksumCRC32": crc32(body),
+                "ChecksumType": "COMPOSITE",
             }
             part = {"PartNumber": number, "ChecksumMode": "ENABLED"}
             self.assert_has(self.third.head_object(**self.at("key"), **part), expected)
@@ -234,7 +235,7 @@ class Multipart(BucketTest):
         upload = self.begin(ChecksumAlgorithm="SHA256")
         self.complete(upload, self.send(upload, ChecksumAlgorithm="SHA256"))
         checksum = {
-            "ChecksumSHA256": b64(of_digests("sha256", BODIES).digest()),
+            "ChecksumSHA256": b64(of_digests("sha256", BODIES).digest()) + "-3",
             "ChecksumType": "COMPOSITE",
         }
         second = {

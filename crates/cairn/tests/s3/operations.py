@@ -12,6 +12,12 @@ from wire import Answer, Form, Request
 
 RIGHTS = READ, WRITE, OWNER = "read", "write", "owner"
 ANY_KEY, CREATION = "any key", "creation"
+# These stand for all of S3's operations on the settings that Cairn lacks.
+SETTINGS = {
+    "GetBucketSetting": "GetBucketLogging",
+    "PutBucketSetting": "PutBucketLogging",
+    "DeleteBucketSetting": "DeleteBucketPolicy",
+}
 
 
 TAGS = {"Tagging": {"TagSet": [{"Key": "a", "Value": "b"}]}}
@@ -27,7 +33,7 @@ class Scene:
     """A bucket with an object and an open upload, an empty bucket, and a name that is free."""
 
     def __init__(self, acl="private"):
-        s3 = BucketTest.s3
+        s3, self.acl = BucketTest.s3, acl
         self.names = full, empty, free = [f"test-{uuid.uuid4()}" for _ in range(3)]
         self.bucket, self.empty, self.free = ({"Bucket": name} for name in self.names)
         self.object = self.bucket | {"Key": "key"}
@@ -67,6 +73,9 @@ OPERATIONS = {
     "GetBucketCors": (OWNER, lambda it: it.bucket),
     "PutBucketCors": (OWNER, lambda it: it.bucket | cors("*")),
     "DeleteBucketCors": (OWNER, lambda it: it.bucket),
+    "GetBucketSetting": (OWNER, lambda it: it.bucket),
+    "PutBucketSetting": (OWNER, lambda it: it.bucket | {"BucketLoggingStatus": {}}),
+    "DeleteBucketSetting": (OWNER, lambda it: it.bucket),
     "GetBucketVersioning": (READ, lambda it: it.bucket),
     "HeadBucket": (READ, lambda it: it.bucket),
     "GetBucketLocation": (READ, lambda it: it.bucket),
@@ -77,6 +86,8 @@ OPERATIONS = {
     "HeadObject": (READ, lambda it: it.object | {"PartNumber": 1}),
     "GetObjectTagging": (READ, lambda it: it.object),
     "GetObjectAttributes": (READ, lambda it: it.object | ATTRIBUTES),
+    "GetObjectAcl": (READ, lambda it: it.object),
+    "PutObjectAcl": (WRITE, lambda it: it.object | {"ACL": it.acl}),
     "PutObjectTagging": (WRITE, lambda it: it.object | TAGS),
     "DeleteObjectTagging": (WRITE, lambda it: it.object),
     "PutObject": (WRITE, lambda it: it.object | {"Body": b"new", "Metadata": {"a": "b"}}),
@@ -103,7 +114,7 @@ def perform(name, s3, scene):
         if (status := form(s3, scene).send().status) >= 400:
             raise ClientError({"ResponseMetadata": {"HTTPStatusCode": status}}, name)
         return None
-    method = re.sub(r"(?<=.)(?=[A-Z])", "_", name).lower()
+    method = re.sub(r"(?<=.)(?=[A-Z])", "_", SETTINGS.get(name, name)).lower()
     return getattr(s3, method)(**OPERATIONS[name][1](scene))
 
 

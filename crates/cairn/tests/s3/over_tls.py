@@ -29,6 +29,11 @@ class OverTls(BucketTest):
             self.assert_has(head, {"ContentEncoding": "gzip", "ChecksumCRC32": crc32(body)})
         self.assertEqual(set(modes), {UNSIGNED_CHUNKS})
 
+    def test_a_location_says_so(self):
+        upload, parts = self.upload_one_part("key", b"part")
+        url = self.s3.complete_multipart_upload(**upload, **parts)["Location"]
+        self.assertEqual(url, f"https://{urlsplit(NODE['s3']).netloc}/{self.bucket}/key")
+
     def test_the_aws_cli(self):
         body = os.urandom(20 * MIB)
         with tempfile.NamedTemporaryFile() as file:

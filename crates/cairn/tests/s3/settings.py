@@ -31,6 +31,12 @@ class Settings(BucketTest):
         self.assert_holds("a/b c", b"value")
         self.assertIn(b"<Key>a/b c</Key>", Signed("GET", "/?prefix=a", headers=host).send().body)
 
+    def test_a_location_names_the_bucket_as_its_request_did(self):
+        host = f"{self.bucket}.cairn.test:9000"
+        form = Form(self.s3.generate_presigned_post(self.bucket, "key"))
+        form.target, form.headers["Host"] = "/", host
+        self.assertEqual(form.send().headers["Location"], f"http://{host}/key")
+
     def test_a_host_under_the_domain_never_leaves_the_bucket_to_the_path(self):
         other = f"{self.bucket}-other"
         self.s3.create_bucket(Bucket=other)

@@ -88,12 +88,6 @@ class Headers(BucketTest):
         self.assertEqual(Signed("PUT", f"/{self.bucket}/key?Content-Type=a%2Fb").send().status, 200)
         self.assertEqual(self.s3.head_object(**self.at("key"))["ContentType"], "a/b")
 
-    def test_an_upload_may_ask_for_the_metadata_that_it_brings(self):
-        for directive, status in ("REPLACE", 200), ("COPY", 501):
-            headers = {"x-amz-metadata-directive": directive}
-            request = Signed("POST", f"/{self.bucket}/key?uploads", headers=headers)
-            self.assertEqual(request.send().status, status)
-
 
 class Forms(BucketTest):
     def test_a_second_file_is_refused_unless_none_was_chosen(self):

@@ -31,7 +31,8 @@ class Buckets(BucketTest):
         self.assertIn(self.bucket, self.names())
         self.assertEqual(self.second.head_bucket(Bucket=self.bucket)["BucketRegion"], "us-east-1")
         self.assertIsNone(self.s3.get_bucket_location(Bucket=self.bucket)["LocationConstraint"])
-        self.assert_fails("BucketAlreadyOwnedByYou", self.second.create_bucket, Bucket=self.bucket)
+        again = {"Bucket": self.bucket, "ACL": "public-read"}
+        self.assert_fails("BucketAlreadyOwnedByYou", self.second.create_bucket, **again)
 
     def test_buckets_are_listed_by_prefix_and_in_pages(self):
         names = [f"{self.bucket}-{letter}" for letter in "abc"]
@@ -432,15 +433,10 @@ class NotBuilt(BucketTest):
     def test_what_is_not_built_is_refused_and_changes_nothing(self):
         self.put("key")
         s3, bucket, key = self.s3, {"Bucket": self.bucket}, self.at("key")
-        new, tag = key | {"Body": b"new"}, etag(b"value")
+        new = key | {"Body": b"new"}
         upload = key | {"UploadId": s3.create_multipart_upload(**key)["UploadId"]}
-        part = {
-            "PartNumber": 1,
-            "ETag": s3.upload_part(**upload, PartNumber=1, Body=b"new")["ETag"],
-        }
         copy = key | {"CopySource": key, "MetadataDirective": "REPLACE"}
         for call, options in [
-            (s3.put_object, new | {"IfNoneMatch": etag(b"other")}),
             (s3.put_object, new | {"ServerSideEncryption": "AES256"}),
             (s3.put_object, new | {"SSECustomerAlgorithm": "AES256", "SSECustomerKey": "k" * 32}),
             (s3.put_object, new | {"ACL": "public-read"}),
@@ -451,20 +447,13 @@ class NotBuilt(BucketTest):
             (s3.put_object, new | {"WebsiteRedirectLocation": "/elsewhere"}),
             (s3.put_object, new | {"ExpectedBucketOwner": "123456789012"}),
             (s3.put_object, new | {"ChecksumAlgorithm": "SHA512"}),
-            (s3.copy_object, copy | {"IfNoneMatch": etag(b"other")}),
             (s3.copy_object, copy | {"CopySource": key | {"VersionId": "1"}}),
-            (
-                s3.complete_multipart_upload,
-                upload | {"MultipartUpload": {"Parts": [part]}, "IfNoneMatch": tag},
-            ),
             (s3.create_multipart_upload, key | {"ServerSideEncryption": "AES256"}),
             (s3.abort_multipart_upload, upload | {"IfMatchInitiatedTime": "2000-01-01"}),
             (s3.delete_object, key | {"VersionId": "1"}),
             (s3.get_object, key | {"VersionId": "1"}),
-            (s3.get_object, key | {"Range": "bytes=0-1,3-4"}),
             (s3.rename_object, key | {"RenameSource": "other"}),
-            (s3.put_object_acl, key | {"ACL": "private"}),
-            (s3.get_object_acl, key),
+            (s3.put_object_acl, key | {"ACL": "public-read"}),
             (s3.put_bucket_versioning, bucket | {"VersioningConfiguration": {"Status": "Enabled"}}),
             (s3.put_bucket_policy, bucket | {"Policy": "{}"}),
             (s3.delete_bucket_metadata_configuration, bucket),

@@ -37,7 +37,8 @@ test("a stream goes in as one put, and in parts", async () => {
   const body = randomBytes(11 << 20);
   const stream = () => Readable.from([body.subarray(0, 100_000), body.subarray(100_000)]);
   await s3.putObject({ Bucket, Key: "whole", Body: stream(), ContentLength: body.length });
-  await new Upload({ client: s3, params: { Bucket, Key: "parts", Body: stream() } }).done();
+  const { Location } = await new Upload({ client: s3, params: { Bucket, Key: "parts", Body: stream() } }).done();
+  assert.equal(new URL(Location).pathname, `/${Bucket}/parts`);
   await assertHolds("whole", body);
   await assertHolds("parts", body);
   const parts = await s3.getObjectAttributes({ Bucket, Key: "parts", ObjectAttributes: ["ObjectParts", "ObjectSize"] });
@@ -67,4 +68,13 @@ test("presigned URLs and forms work with fetch", async () => {
   body.append("file", new Blob(["by form"]), "née.txt");
   assert.equal((await fetch(url, { method: "POST", body })).status, 204);
   await assertHolds("forms/née.txt", "by form");
+});
+
+test("a type that a browser would run gets in once it is signed", async () => {
+  const command = new PutObjectCommand({ Bucket, Key: "drawing", ContentType: "image/svg+xml" });
+  const request = { method: "PUT", body: "<svg/>", headers: { "Content-Type": "image/svg+xml" } };
+  const send = async (options) => (await fetch(await getSignedUrl(s3, command, options), request)).status;
+  assert.equal(await send(), 403);
+  assert.equal(await send({ signableHeaders: new Set(["content-type"]) }), 200);
+  assert.equal((await s3.headObject({ Bucket, Key: "drawing" })).ContentType, "image/svg+xml");
 });

@@ -1,21 +1,15 @@
 //! The operations that are built, and all that each understands.
 //!
-//! This is a list of what is allowed, because clients gain features faster than we do. `s3s`
-//! passes over what it does not know: to it `DELETE /bucket/key?acl` deletes the object, and
-//! `PUT /bucket/key?renameObject` empties it.
+//! A request that names another subresource is for none of them. `s3s` passes over those that it
+//! does not know: to it `DELETE /bucket/key?acl` deletes the object.
 
 use cairn_map::Right;
-use hyper::header::CONTENT_ENCODING;
 use hyper::{HeaderMap, Method};
-use s3s::header::{X_AMZ_CONTENT_SHA256, X_AMZ_COPY_SOURCE};
-use s3s::{S3Result, s3_error};
+use s3s::header::X_AMZ_COPY_SOURCE;
 
 use super::permit::Need;
 use super::query::Query;
-use crate::checksum::Algorithm;
-use crate::metadata::{USER_PREFIX, is_aws_chunked};
-use crate::payload::undecodable_chunks;
-use crate::text;
+use super::unbuilt::{Subresource, Unset};
 
 /// What a request's path names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -46,17 +40,19 @@ pub enum Input {
 pub struct Operation {
     pub name: &'static str,
     method: &'static str,
-    target: Target,
+    pub(super) target: Target,
     pub need: Need,
     pub input: Input,
     /// Whether the request brings an object's stored headers.
     pub stores_headers: bool,
     /// The query parameters that pick it out.
     selectors: Names,
+    /// Whether it stands for S3's operations on all those settings of a bucket that Cairn lacks.
+    pub is_for_settings: bool,
     /// The other parameters that it understands.
-    parameters: Names,
+    pub(super) parameters: Names,
     /// The significant headers that it understands.
-    headers: Names,
+    pub(super) headers: Names,
 }
 
 type Names = &'static [&'static str];
@@ -75,6 +71,7 @@ const fn on(target: Target, method: &'static str, name: &'static str, need: Need
         input,
         stores_headers,
         selectors: &[],
+        is_for_settings: false,
         parameters: &[],
         headers: &[],
     }
@@ -104,24 +101,20 @@ const READ: Operation = Operation {
 pub const PUT: Operation = Operation {
     input: Input::Payload,
     stores_headers: true,
-    headers: &["if-match", "if-none-match", "x-amz-tagging"],
+    headers: &["if-match", "if-none-match", "x-amz-acl", "x-amz-tagging"],
     ..on(Target::Object, "PUT", "PutObject", WRITER)
 };
 
-/// Headers that both kinds of copy understand.
-const SOURCE_HEADERS: Names = &[
-    "x-amz-copy-source",
-    "x-amz-copy-source-if-match",
-    "x-amz-copy-source-if-modified-since",
-    "x-amz-copy-source-if-none-match",
-    "x-amz-copy-source-if-unmodified-since",
-    "x-cairn-read",
-];
+const SETTING: Operation = Operation {
+    is_for_settings: true,
+    parameters: &["continuation-token", "id"],
+    ..on(Target::Bucket, "GET", "GetBucketSetting", OWNER)
+};
 
 /// A request is for the first of these that it matches.
-pub static OPERATIONS: [Operation; 32] = {
+pub static OPERATIONS: &[Operation] = {
     use Target::{Bucket, Object, Service};
-    [
+    &[
         Operation {
             selectors: &["tagging"],
             headers: &["x-cairn-read"],
@@ -151,6 +144,13 @@ pub static OPERATIONS: [Operation; 32] = {
             parameters: &["max-parts", "part-number-marker"],
             ..on(Object, "GET", "ListParts", WRITER)
         },
+        Operation { selectors: &["acl"], ..on(Object, "GET", "GetObjectAcl", READER) },
+        Operation {
+            input: Input::Xml,
+            selectors: &["acl"],
+            headers: &["x-amz-acl"],
+            ..on(Object, "PUT", "PutObjectAcl", WRITER)
+        },
         READ,
         Operation { name: "HeadObject", method: "HEAD", ..READ },
         Operation {
@@ -167,13 +167,12 @@ pub static OPERATIONS: [Operation; 32] = {
         Operation {
             input: Input::Source,
             stores_headers: true,
-            // No object has annotations, so whatever is asked for them holds.
             headers: &[
                 "if-match",
                 "if-none-match",
+                "x-amz-acl",
                 "x-amz-checksum-algorithm",
                 "x-amz-metadata-directive",
-                "x-amz-object-annotation-directive",
                 "x-amz-tagging",
                 "x-amz-tagging-directive",
             ],
@@ -191,7 +190,12 @@ pub static OPERATIONS: [Operation; 32] = {
         Operation {
             stores_headers: true,
             selectors: &["uploads"],
-            headers: &["x-amz-checksum-algorithm", "x-amz-checksum-type", "x-amz-tagging"],
+            headers: &[
+                "x-amz-acl",
+                "x-amz-checksum-algorithm",
+                "x-amz-checksum-type",
+                "x-amz-tagging",
+            ],
             ..on(Object, "POST", "CreateMultipartUpload", WRITER)
         },
         Operation {
@@ -213,6 +217,9 @@ pub static OPERATIONS: [Operation; 32] = {
             ..on(Bucket, "PUT", "PutBucketCors", OWNER)
         },
         Operation { selectors: &["cors"], ..on(Bucket, "DELETE", "DeleteBucketCors", OWNER) },
+        SETTING,
+        Operation { name: "PutBucketSetting", method: "PUT", input: Input::Xml, ..SETTING },
+        Operation { name: "DeleteBucketSetting", method: "DELETE", ..SETTING },
         Operation {
             selectors: &["versioning"],
             ..on(Bucket, "GET", "GetBucketVersioning", READER)
@@ -292,12 +299,38 @@ impl Operation {
         query: &Query,
         headers: &HeaderMap,
     ) -> Option<&'static Self> {
-        OPERATIONS.iter().find(|operation| {
+        let names = || query.iter().map(|(name, _)| name);
+        let found = OPERATIONS.iter().find(|operation| {
             operation.target == target
                 && operation.method == method
                 && operation.selectors.iter().all(|name| query.get(name).is_some())
                 && (operation.input != Input::Source || headers.contains_key(X_AMZ_COPY_SOURCE))
-        })
+                && (!operation.is_for_settings || names().any(|name| operation.selects(name)))
+        })?;
+        names().all(|name| !found.is_ruled_out_by(name)).then_some(found)
+    }
+
+    /// Whether `parameter` is one that picks it out.
+    pub(super) fn selects(&self, parameter: &str) -> bool {
+        // Only a default can be put.
+        let is_taken = |(_, unset)| self.method != "PUT" || matches!(unset, Unset::Default(..));
+        self.selectors.contains(&parameter)
+            || (self.is_for_settings && Subresource::setting(parameter).is_some_and(is_taken))
+    }
+
+    /// Whether `parameter` picks out another operation. A link to an object may have any name that
+    /// only buckets use, such as `?session=7`.
+    fn is_ruled_out_by(&self, parameter: &str) -> bool {
+        let is_link = self.target == Target::Object && self.is_read();
+        // S3 leaves names that start so to clients, and the SDKs send one with every request.
+        let is_ordinary = parameter.starts_with("x-") || self.parameters.contains(&parameter);
+        !(is_ordinary || self.selects(parameter))
+            && selected_on(parameter).any(|target| target == self.target || !is_link)
+    }
+
+    /// Whether it changes nothing.
+    pub fn is_read(&self) -> bool {
+        matches!(self.method, "GET" | "HEAD")
     }
 
     /// Whether the body of its answer is an object's, rather than XML or nothing.
@@ -309,119 +342,12 @@ impl Operation {
     pub fn is_copy(&self) -> bool {
         self.input == Input::Source
     }
-
-    /// Refuses a request that asks for anything which this operation would not do.
-    pub fn check(&self, query: &Query, headers: &HeaderMap) -> S3Result<()> {
-        let parameter = query.iter().find(|(name, value)| !self.knows_parameter(name, value));
-        let header = || {
-            let mut all = headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
-            all.find(|(name, value)| !self.knows_header(name, value))
-        };
-        let unknown = match parameter {
-            Some((name, _)) => format!("parameter {}", name.escape_default()),
-            None => match header() {
-                Some((name, _)) => format!("header {name}"),
-                None => return self.check_values(headers),
-            },
-        };
-        let name = self.name;
-        Err(s3_error!(
-            NotImplemented,
-            "the {unknown} is not implemented for {name}; nothing was done"
-        ))
-    }
-
-    /// Refuses a header of which an operation would read only a part, or nothing.
-    fn check_values(&self, headers: &HeaderMap) -> S3Result<()> {
-        for name in headers.keys().filter(|name| has_one_value(name.as_str())) {
-            let mut values = headers.get_all(name).iter();
-            let text = values.next().and_then(|value| value.to_str().ok());
-            if values.next().is_some() || !text.is_some_and(|it| is_readable(name.as_str(), it)) {
-                return Err(s3_error!(InvalidArgument, "send {name} once, and well formed"));
-            }
-        }
-        let is_decoded = text::header(headers, X_AMZ_CONTENT_SHA256)
-            .is_some_and(|hash| hash.starts_with("STREAMING-"));
-        let encodings = headers.get_all(CONTENT_ENCODING).iter();
-        let mut encodings = encodings.flat_map(|list| list.as_bytes().split(|&byte| byte == b','));
-        if self.input == Input::Payload && !is_decoded && encodings.any(is_aws_chunked) {
-            return Err(undecodable_chunks());
-        }
-        Ok(())
-    }
-
-    fn knows_parameter(&self, name: &str, value: &str) -> bool {
-        match name {
-            "versionId" => value == text::NULL_VERSION && self.target == Target::Object,
-            "list-type" if value != "2" => false,
-            // S3 leaves names that start so to clients, for their logs.
-            _ if name.starts_with("x-") => true,
-            _ => self.selectors.contains(&name) || self.parameters.contains(&name),
-        }
-    }
-
-    fn knows_header(&self, name: &str, value: &[u8]) -> bool {
-        if name == "range" {
-            // Its sender would expect only those bytes to be written.
-            return !matches!(self.input, Input::Payload | Input::Source);
-        } else if !(is_extension(name) || name.starts_with("if-") || name == "content-range") {
-            return true;
-        }
-        let has_body = matches!(self.input, Input::Payload | Input::Xml | Input::PartList);
-        let is_algorithm = || Algorithm::named(&String::from_utf8_lossy(value)).is_ok();
-        match name {
-            "x-amz-date" | "x-amz-content-sha256" => true,
-            // These only describe the client, and what it would like in an answer.
-            "x-amz-user-agent" | "x-amz-api-version" | "x-amz-te" | "x-amz-checksum-mode" => true,
-            "if-range" => matches!(self.method, "GET" | "HEAD"),
-            // These values ask for what always holds.
-            "x-amz-acl" if self.target == Target::Object => {
-                matches!(value, b"private" | b"bucket-owner-full-control")
-            }
-            "x-amz-storage-class" => value == b"STANDARD",
-            "x-amz-metadata-directive" if self.name == "CreateMultipartUpload" => {
-                value == b"REPLACE"
-            }
-            "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
-            "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
-            "x-amz-sdk-checksum-algorithm" => is_algorithm(),
-            "x-amz-checksum-algorithm" if has_body => is_algorithm(),
-            "x-amz-checksum-type" if self.input == Input::PartList => {
-                matches!(value, b"FULL_OBJECT" | b"COMPOSITE")
-            }
-            "x-amz-checksum-type" if self.input == Input::Payload => value == b"FULL_OBJECT",
-            "x-amz-decoded-content-length" | "x-amz-trailer" => has_body,
-            _ if name.starts_with(USER_PREFIX) => self.stores_headers,
-            _ => {
-                self.headers.contains(&name)
-                    || (self.input == Input::Source && SOURCE_HEADERS.contains(&name))
-                    || (has_body && Algorithm::carried_by(name).is_some())
-            }
-        }
-    }
 }
 
-/// Whether a header bears on what a request does, and is read as a single text.
-fn has_one_value(header: &str) -> bool {
-    let is_free = header.starts_with(USER_PREFIX)
-        || ["x-amz-object-attributes", "x-amz-tagging", "x-amz-user-agent"].contains(&header);
-    (is_extension(header) && !is_free)
-        || header.starts_with("if-")
-        || ["content-md5", "host"].contains(&header)
-}
-
-/// `s3s` takes an empty header for none, and reads only the leading digits of a number.
-fn is_readable(header: &str, value: &str) -> bool {
-    match header {
-        // HTTP has a server ignore a bad one, which only costs its sender a download.
-        "if-modified-since" => true,
-        "x-amz-mp-object-size" => value.parse::<i64>().is_ok(),
-        _ if header.ends_with("modified-since") => text::date(value).is_some(),
-        _ => !(is_extension(header) && value.is_empty()),
-    }
-}
-
-/// Whether a header is one of S3's or ours. Those change what a request does, so they must be signed.
-pub fn is_extension(header: &str) -> bool {
-    header.starts_with("x-amz-") || header.starts_with("x-cairn-")
+/// What the operations that `parameter` picks out are applied to, whether or not they are built.
+pub fn selected_on(parameter: &str) -> impl Iterator<Item = Target> {
+    [Target::Bucket, Target::Object].into_iter().filter(move |&target| {
+        Subresource::named(target, parameter).is_some()
+            || OPERATIONS.iter().any(|it| it.target == target && it.selectors.contains(&parameter))
+    })
 }

@@ -86,6 +86,16 @@ impl Permit {
         self.key.as_ref().expect("only reading is allowed without a key")
     }
 
+    /// Refuses a request that nobody signed.
+    pub fn require_key(&self) -> S3Result<()> {
+        self.key.as_ref().map(drop).ok_or_else(unsigned)
+    }
+
+    /// Whether the request has a bucket, and that has CORS rules.
+    pub fn has_cors_rules(&self) -> bool {
+        self.bucket.as_ref().is_some_and(|(bucket, _)| !bucket.cors.is_empty())
+    }
+
     /// The request's bucket, for an operation that needs a right on it.
     pub fn bucket(&self) -> &Arc<Bucket> {
         &self.bucket.as_ref().expect("the guard and s3s agree on the operation").0

@@ -6,7 +6,6 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use cairn_map::AccessKey;
-use futures::{StreamExt, stream};
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, Request};
@@ -18,9 +17,10 @@ use s3s::xml::{Deserialize, Deserializer};
 use s3s::{Body, HttpRequest, S3Result, s3_error};
 use time::OffsetDateTime;
 
-use super::operation::{PUT, is_extension};
+use super::body::MAX_SHORT_BYTES;
+use super::extras::is_extension;
+use super::operation::PUT;
 use super::permit::{self, Application};
-use super::query::Query;
 use super::{Guard, Head, MAX_SKEW_S, MAX_VALIDITY_S, Operation, Permit, Submission, sigv2, sigv4};
 use crate::clients::{Charge, Connection};
 use crate::metadata::{STANDARD_HEADERS, StoredHeaders};
@@ -28,9 +28,6 @@ use crate::payload::form::{Boundary, Fields, Form, MAX_FIELDS_BYTES, Rest};
 use crate::payload::{self, Payload, Verifier};
 use crate::tags::Tags;
 use crate::text;
-
-/// A form up to this long is read whole, and so may have fields after its file.
-const MAX_SHORT_BYTES: u64 = 16 << 20;
 
 /// The fields that a policy cannot or need not mention.
 const UNLIMITED: [&str; 4] = ["policy", "x-amz-signature", "signature", "awsaccesskeyid"];
@@ -52,8 +49,10 @@ impl Guard {
         connection: &Arc<Connection>,
     ) -> S3Result<(&'static Operation, Permit, HttpRequest)> {
         let bucket = &head.bucket().to_owned();
-        let Head { mut parts, query, .. } = head;
-        operation.check(&query, &parts.headers)?;
+        let Head { mut parts, mut query, .. } = head;
+        query.restore_headers(&mut parts.headers)?;
+        operation.sift_query(&mut query)?;
+        operation.sift_headers(&mut parts.headers)?;
         if parts.headers.contains_key(AUTHORIZATION) {
             return Err(s3_error!(InvalidArgument, "a form is signed in its fields"));
         }
@@ -87,13 +86,14 @@ impl Guard {
         parts.uri = uri.parse().map_err(|_| s3_error!(KeyTooLongError))?;
         parts.extensions.insert(Success::take(&mut fields));
         parts.headers = into_headers(fields)?;
-        PUT.check(&Query::default(), &parts.headers)?;
-        let stored = StoredHeaders::take(&mut parts.headers)?;
+        PUT.sift_headers(&mut parts.headers)?;
+        self.check_object_acl(&permit, &parts.headers).await?;
         // What follows the file may be as long as what precedes it. The rest is the file itself.
         let least_bytes = rest.size_bytes.saturating_sub(MAX_FIELDS_BYTES as u64);
         check_size(&policy, least_bytes..=rest.size_bytes)?;
         let payload = self.read_file(rest, &parts.headers, connection).await?;
         check_size(&policy, payload.size_bytes()..=payload.size_bytes())?;
+        let stored = StoredHeaders::take(&mut parts.headers)?;
         parts.extensions.insert(Submission::new(stored, Some(payload)));
         Ok((operation, permit, Request::from_parts(parts, Body::empty())))
     }
@@ -132,19 +132,19 @@ impl Guard {
         connection: &Arc<Connection>,
     ) -> S3Result<Payload> {
         let (stall_timeout, rest_bytes) = (self.config.stall_timeout(), rest.size_bytes);
-        let (source, size_bytes) = if rest_bytes <= MAX_SHORT_BYTES {
-            let (verifier, memory) = (Verifier::new(rest_bytes), Charge::new(connection));
-            let whole =
-                Payload::new(rest.source, verifier, memory, stall_timeout).collect().await?;
-            let file = rest.boundary.file_in(&whole)?;
-            let size_bytes = file.len() as u64;
-            (stream::iter([Ok(file)]).boxed(), size_bytes)
-        } else {
-            rest.into_last_file()?
+        let verifier = |size_bytes| {
+            Verifier::for_request(headers, Some(size_bytes), None)?.with_checksum(headers)
         };
-        let verifier =
-            Verifier::for_request(headers, Some(size_bytes), None)?.with_checksum(headers)?;
-        Ok(Payload::new(source, verifier, Charge::new(connection), stall_timeout))
+        let memory = || Charge::new(connection);
+        // A short form may have fields after its file.
+        if rest_bytes > MAX_SHORT_BYTES {
+            let (source, size_bytes) = rest.into_last_file()?;
+            return Ok(Payload::new(source, verifier(size_bytes)?, memory(), stall_timeout));
+        }
+        let whole = Payload::new(rest.source, Verifier::new(rest_bytes), memory(), stall_timeout);
+        let file = rest.boundary.file_in(&whole.collect(|_| ()).await?)?;
+        let verifier = verifier(file.len() as u64)?;
+        Ok(Payload::of_whole(file, verifier, memory(), stall_timeout))
     }
 }
 

@@ -23,7 +23,9 @@ pub fn check_unsigned_headers(head: &Head, is_signed: impl Fn(&str) -> bool) -> 
         if values.next().is_some() || !value.to_str().is_ok_and(|text| is_harmless(name, text)) {
             return Err(s3_error!(
                 AccessDenied,
-                "the URL does not allow this {name}; sign that header, with Signature Version 4"
+                "the URL does not allow this {name}; sign that header, with Signature Version 4 \
+                 (in the JavaScript SDK 3, give getSignedUrl the option \
+                 signableHeaders: new Set(['{name}']))"
             ));
         }
     }

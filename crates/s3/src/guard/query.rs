@@ -1,16 +1,18 @@
 //! A request's query.
 
 use hyper::HeaderMap;
-use hyper::header::{HeaderName, HeaderValue};
+use hyper::header::{EXPIRES, HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 
-use super::operation::is_extension;
+use super::extras::{has_meaning, is_extension};
+use crate::metadata::STANDARD_HEADERS;
 use crate::text::encode_component;
 
 /// More than any operation takes, with room for headers that a presigned URL carries.
 const MAX_PARAMETERS: usize = 128;
 
-/// Decoded names and values. No name is there twice, so all who read it find the same value.
+/// Decoded names and values. No name that has a meaning is there twice, so all who read it find the
+/// same value.
 #[derive(Debug, Default)]
 pub struct Query {
     parameters: Vec<(String, String)>,
@@ -23,7 +25,8 @@ impl Query {
     pub fn parse(text: &str) -> S3Result<Self> {
         let mut query = Self::default();
         for (name, value) in form_urlencoded::parse(text.as_bytes()).into_owned() {
-            if query.get(&name).is_some() || query.parameters.len() == MAX_PARAMETERS {
+            let is_repeated = query.get(&name).is_some() && has_meaning(&name);
+            if is_repeated || query.parameters.len() == MAX_PARAMETERS {
                 return Err(s3_error!(InvalidArgument, "the query repeats a name or is too long"));
             }
             query.parameters.push((name, value));
@@ -48,14 +51,27 @@ impl Query {
         Some(self.parameters.remove(index).1)
     }
 
+    /// The value that it carries for the header `name`.
+    pub fn header(&self, name: &str) -> Option<&str> {
+        let found =
+            self.iter().filter(|(candidate, _)| candidate.eq_ignore_ascii_case(name)).last();
+        found.filter(|_| is_header(name)).map(|(_, value)| value)
+    }
+
+    /// Removes the parameters for which `is_kept` is false.
+    pub fn retain(&mut self, mut is_kept: impl FnMut(&str, &str) -> bool) {
+        self.parameters.retain(|(name, value)| {
+            let is_kept = is_kept(name, value);
+            // The SDKs add `x-id` to every request. Nothing acts on it, so the URI may keep it.
+            self.changed |= !is_kept && name != "x-id";
+            is_kept
+        });
+    }
+
     /// Presigners put headers into the URL. This moves them back, where they are honoured or
     /// refused like any other.
     pub fn restore_headers(&mut self, headers: &mut HeaderMap) -> S3Result<()> {
-        let is_header = |(name, _): &mut (String, String)| {
-            let name = name.to_ascii_lowercase();
-            is_extension(&name) || ["content-md5", "content-type"].contains(&name.as_str())
-        };
-        for (name, value) in self.parameters.extract_if(.., is_header) {
+        for (name, value) in self.parameters.extract_if(.., |(name, _)| is_header(name)) {
             let (Ok(name), Ok(value)) =
                 (HeaderName::try_from(name), HeaderValue::from_bytes(value.as_bytes()))
             else {
@@ -74,4 +90,12 @@ impl Query {
         encoded.sort_unstable();
         encoded.iter().map(|pair| pair.join("=")).collect::<Vec<_>>().join("&")
     }
+}
+
+/// Whether a parameter stands for the header of its name. Links use `Expires` for their own time.
+pub fn is_header(parameter: &str) -> bool {
+    let name = parameter.to_ascii_lowercase();
+    is_extension(&name)
+        || name == "content-md5"
+        || STANDARD_HEADERS.iter().any(|standard| *standard == *name && standard != EXPIRES)
 }

@@ -1,10 +1,11 @@
 //! Signature Version 4, in a header, a presigned URL or a form.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use hmac::Mac;
 use hyper::HeaderMap;
-use hyper::header::{AUTHORIZATION, HeaderValue};
+use hyper::header::{AUTHORIZATION, DATE, HeaderValue};
 use hyper::http::request::Parts;
 use percent_encoding::percent_decode_str;
 use quick_cache::sync::Cache;
@@ -12,9 +13,9 @@ use s3s::header::{X_AMZ_BUCKET_REGION, X_AMZ_CONTENT_SHA256, X_AMZ_DATE};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use smallvec::SmallVec;
-use time::{Date, Month};
+use time::{Date, Month, OffsetDateTime};
 
-use super::operation::is_extension;
+use super::extras::must_be_signed;
 use super::query::Query;
 use super::{MAX_SKEW_S, MAX_VALIDITY_S};
 use crate::signing::{Chain, SigningKey, signs, wrong_signature};
@@ -44,7 +45,7 @@ pub struct Claim<'a> {
     request: &'a Parts,
     /// The access key, a slash, and the scope.
     credential: &'a str,
-    timestamp: &'a str,
+    timestamp: Cow<'a, str>,
     signed_headers: &'a str,
     signature: &'a str,
     payload_hash: &'a str,
@@ -68,7 +69,8 @@ impl<'a> Claim<'a> {
             credential,
             signed_headers: field("SignedHeaders=")?,
             signature: field("Signature=")?,
-            timestamp: header(X_AMZ_DATE)
+            timestamp: (header(X_AMZ_DATE).map(Cow::from))
+                .or_else(|| header(DATE).map(as_timestamp))
                 .ok_or_else(|| s3_error!(AccessDenied, "send the header x-amz-date"))?,
             payload_hash: header(X_AMZ_CONTENT_SHA256)
                 .ok_or_else(|| s3_error!(InvalidRequest, "send the header x-amz-content-sha256"))?,
@@ -89,7 +91,7 @@ impl<'a> Claim<'a> {
             let names = PARAMETERS.join(", ");
             return Err(s3_error!(AuthorizationQueryParametersError, "{ALGORITHM} needs {names}"));
         };
-        let Ok(validity_s @ 0..=MAX_VALIDITY_S) = expires.parse() else {
+        let Ok(validity_s @ ..=MAX_VALIDITY_S) = expires.parse() else {
             return Err(s3_error!(
                 AuthorizationQueryParametersError,
                 "X-Amz-Expires must be at most a week, which is {MAX_VALIDITY_S} seconds"
@@ -98,7 +100,7 @@ impl<'a> Claim<'a> {
         Ok(Self {
             request,
             credential,
-            timestamp,
+            timestamp: timestamp.into(),
             signed_headers,
             signature,
             payload_hash: "UNSIGNED-PAYLOAD",
@@ -122,7 +124,7 @@ impl<'a> Claim<'a> {
 
     /// Checks all that can be checked without the secret.
     pub fn check(&self, region: &str, now_s: i64) -> S3Result<()> {
-        let signed_s = parse_timestamp(self.timestamp)
+        let signed_s = parse_timestamp(&self.timestamp)
             .ok_or_else(|| s3_error!(AccessDenied, "write x-amz-date like 20300131T235959Z"))?;
         let day = &self.timestamp[..8];
         if !is_scope(self.scope(), day, region) {
@@ -132,7 +134,9 @@ impl<'a> Claim<'a> {
             (None, age_s) if age_s.abs() > MAX_SKEW_S => {
                 return Err(s3_error!(RequestTimeTooSkewed, "check the client's clock"));
             }
-            (Some(validity_s), age_s) if !(-MAX_SKEW_S..=validity_s).contains(&age_s) => {
+            (Some(validity_s), age_s)
+                if validity_s < 0 || !(-MAX_SKEW_S..=validity_s).contains(&age_s) =>
+            {
                 return Err(s3_error!(AccessDenied, "the URL has expired, or is not valid yet"));
             }
             _ => {}
@@ -152,7 +156,7 @@ impl<'a> Claim<'a> {
         }
         // The payload's hash has a line of its own in what is signed.
         let needs_signing =
-            |name: &&str| is_extension(name) && *name != X_AMZ_CONTENT_SHA256.as_str();
+            |name: &&str| must_be_signed(name) && *name != X_AMZ_CONTENT_SHA256.as_str();
         let present = self.request.headers.keys().map(|name| name.as_str());
         let mut needed = present.filter(needs_signing).chain(["host"]);
         match needed.find(|name| signed.binary_search(name).is_err()) {
@@ -183,7 +187,7 @@ impl<'a> Claim<'a> {
         let key = self.signing_key(secret, keys);
         let is_signed = |path: &str| {
             let request_hash = self.hash_request(path, query);
-            let start = [ALGORITHM, self.timestamp, self.scope()].map(str::as_bytes);
+            let start = [ALGORITHM, &self.timestamp, self.scope()].map(str::as_bytes);
             signs(&key, &start, &[&hex(&request_hash)], self.signature.as_bytes())
         };
         // Most clients sign the path as they send it; the rest, as S3 would encode it.
@@ -193,7 +197,7 @@ impl<'a> Claim<'a> {
         let seed = is_signed(path).or_else(|| is_signed(&recoded())).ok_or_else(wrong_signature)?;
         Ok(self.payload_hash.starts_with("STREAMING-AWS4-HMAC").then(|| Chain {
             key,
-            timestamp: self.timestamp.into(),
+            timestamp: self.timestamp.as_ref().into(),
             scope: self.scope().into(),
             previous: seed,
         }))
@@ -218,7 +222,10 @@ impl<'a> Claim<'a> {
         for name in self.signed_headers.split(';') {
             hash.update(name);
             hash.update(":");
-            for (index, value) in self.request.headers.get_all(name).iter().enumerate() {
+            let mut values = self.request.headers.get_all(name).iter().map(HeaderValue::as_bytes);
+            // The JavaScript SDK 2 lists a header as signed, and puts its value only in the URL.
+            let first = values.next().or_else(|| query.header(name).map(str::as_bytes));
+            for (index, value) in first.into_iter().chain(values).enumerate() {
                 hash.update(if index > 0 { "," } else { "" });
                 hash_words(&mut hash, value);
             }
@@ -271,12 +278,20 @@ fn derive_key(secret: &str, scope: &str) -> SigningKey {
 }
 
 /// A header's value is signed with each run of blanks as one space.
-fn hash_words(hash: &mut Sha256, value: &HeaderValue) {
-    let words = value.as_bytes().split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
+fn hash_words(hash: &mut Sha256, value: &[u8]) {
+    let words = value.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty());
     for (index, word) in words.enumerate() {
         hash.update(if index > 0 { " " } else { "" });
         hash.update(word);
     }
+}
+
+/// The value of `Date`, written like that of `x-amz-date`. Python's `-0000` stands for `GMT`.
+fn as_timestamp(date: &str) -> Cow<'_, str> {
+    let Some(moment) = text::date(&date.replace(" -0000", " GMT")) else { return date.into() };
+    let moment = OffsetDateTime::from(moment);
+    let ((year, month, day), (hour, minute, second)) = (moment.to_calendar_date(), moment.to_hms());
+    format!("{year:04}{:02}{day:02}T{hour:02}{minute:02}{second:02}Z", u8::from(month)).into()
 }
 
 /// Seconds since 1970, from the likes of `20300131T235959Z`.

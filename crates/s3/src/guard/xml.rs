@@ -1,5 +1,6 @@
 //! Refusing XML that `s3s` would take for something other than what it says.
 
+use memchr::memmem;
 use quick_xml::Reader;
 use quick_xml::events::{BytesDecl, BytesStart, Event};
 use s3s::{S3Error, S3Result, s3_error};
@@ -25,6 +26,17 @@ const CONTAINERS: [Container; 8] = [
 
 /// `s3s` reads only their leading digits, and so would take `5e3` for 5.
 const NUMBERS: [&str; 3] = ["MaxAgeSeconds", "PartNumber", "Size"];
+
+/// Amazon's SDKs have given a list of parts either name, and `s3s` knows only one. A tag may end
+/// with a space, so the new name takes the old one's room.
+pub fn rename_list_of_parts(xml: &mut [u8]) {
+    const OLD: &[u8] = b"CompletedMultipartUpload";
+    for at in [memmem::find(xml, OLD), memmem::rfind(xml, OLD)].into_iter().flatten() {
+        if xml[..at].ends_with(b"<") || xml[..at].ends_with(b"</") {
+            xml[at..at + OLD.len()].copy_from_slice(b"CompleteMultipartUpload ");
+        }
+    }
+}
 
 /// Whether the elements are those of the operation is left to `s3s`.
 pub fn check(xml: &[u8]) -> S3Result<()> {

@@ -1,9 +1,12 @@
-//! The two ACLs that a bucket can have: `private` and `public-read`.
+//! The two ACLs that a bucket can have, and its objects with it: `private` and `public-read`.
 
+use cairn_cluster::{ByteRange, Error};
+use cairn_map::Right;
 use s3s::dto::*;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::{Answer, Operations, owner, permit};
+use crate::acl::{opens_object, unlike_bucket};
 use crate::error::OrS3Error;
 
 /// S3's name for anybody, with or without a key.
@@ -14,25 +17,7 @@ impl Operations {
         &self,
         request: S3Request<GetBucketAclInput>,
     ) -> Answer<GetBucketAclOutput> {
-        let grant = |permission, kind, Owner { id, display_name }, uri| Grant {
-            permission: Some(Permission::from_static(permission)),
-            grantee: Some(Grantee {
-                type_: Type::from_static(kind),
-                id,
-                display_name,
-                uri,
-                email_address: None,
-            }),
-        };
-        let mut grants = vec![grant(Permission::FULL_CONTROL, Type::CANONICAL_USER, owner(), None)];
-        if permit(&request.extensions).bucket().access.public_read {
-            grants.push(grant(
-                Permission::READ,
-                Type::GROUP,
-                Owner::default(),
-                Some(EVERYBODY.into()),
-            ));
-        }
+        let grants = grants(permit(&request.extensions).bucket().allows(None, Right::Read));
         Ok(S3Response::new(GetBucketAclOutput { grants: Some(grants), owner: Some(owner()) }))
     }
 
@@ -43,13 +28,75 @@ impl Operations {
         let public_read = match (&request.input.acl, &request.input.access_control_policy) {
             (Some(canned), None) => is_public(canned)?,
             (None, Some(policy)) => spells_public(policy)?,
-            _ => return Err(s3_error!(InvalidRequest, "send either x-amz-acl or a body")),
+            _ => return Err(not_one_acl()),
         };
         let permit = permit(&request.extensions);
         self.admit_change(permit, 0, 0).await?;
         self.coordinator.set_public_read(permit.bucket().id, public_read).await.or_s3_error()?;
         Ok(S3Response::new(PutBucketAclOutput::default()))
     }
+
+    pub(super) async fn get_object_acl(
+        &self,
+        request: S3Request<GetObjectAclInput>,
+    ) -> Answer<GetObjectAclOutput> {
+        // As in S3, to read an object is not to read its ACL.
+        permit(&request.extensions).require_key()?;
+        let grants = Some(grants(self.is_public_object(&request, &request.input.key).await?));
+        Ok(S3Response::new(GetObjectAclOutput {
+            grants,
+            owner: Some(owner()),
+            request_charged: None,
+        }))
+    }
+
+    /// Succeeds if the ACL is the one that holds, and changes nothing.
+    pub(super) async fn put_object_acl(
+        &self,
+        request: S3Request<PutObjectAclInput>,
+    ) -> Answer<PutObjectAclOutput> {
+        let wanted = match (&request.input.acl, &request.input.access_control_policy) {
+            (Some(canned), None) => opens_object(canned.as_str())?,
+            (None, Some(policy)) => spells_public(policy)?,
+            _ => return Err(not_one_acl()),
+        };
+        if wanted != self.is_public_object(&request, &request.input.key).await? {
+            return Err(unlike_bucket());
+        }
+        Ok(S3Response::new(PutObjectAclOutput::default()))
+    }
+
+    /// Fails if there is no such object.
+    async fn is_public_object<T: Sync>(&self, request: &S3Request<T>, key: &str) -> S3Result<bool> {
+        let bucket = permit(&request.extensions).bucket();
+        self.open(bucket, key, ByteRange::Nothing, &request.headers).await?;
+        let map = self.coordinator.current_map().await.or_s3_error()?;
+        let bucket = map.bucket(bucket.id).ok_or(Error::NoSuchBucket).or_s3_error()?;
+        Ok(bucket.allows(None, Right::Read))
+    }
+}
+
+/// One of the two ACLs, written out.
+fn grants(public_read: bool) -> Vec<Grant> {
+    let grant = |permission, kind, Owner { id, display_name }, uri| Grant {
+        permission: Some(Permission::from_static(permission)),
+        grantee: Some(Grantee {
+            type_: Type::from_static(kind),
+            id,
+            display_name,
+            uri,
+            email_address: None,
+        }),
+    };
+    let mut grants = vec![grant(Permission::FULL_CONTROL, Type::CANONICAL_USER, owner(), None)];
+    if public_read {
+        grants.push(grant(Permission::READ, Type::GROUP, Owner::default(), Some(EVERYBODY.into())));
+    }
+    grants
+}
+
+fn not_one_acl() -> S3Error {
+    s3_error!(InvalidRequest, "send either x-amz-acl or a body")
 }
 
 /// Whether a canned ACL lets anybody read.
@@ -79,6 +126,6 @@ fn spells_public(policy: &AccessControlPolicy) -> S3Result<bool> {
 fn other_acl() -> S3Error {
     s3_error!(
         NotImplemented,
-        "a bucket's ACL is private or public-read; keys are granted rights with `cairn admin`"
+        "an ACL is private or public-read; keys are granted rights with `cairn admin`"
     )
 }

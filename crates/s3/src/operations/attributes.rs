@@ -56,7 +56,7 @@ impl Operations {
                 }
             }
         }
-        // Here alone S3 writes an ETag, and a composite checksum, bare.
+        // Here alone S3 writes an ETag without quotes.
         let mut response = xml_answer("GetObjectAttributesResponse", |xml| {
             etag.map_or(Ok(()), |etag| xml.content("ETag", etag.value()))?;
             output.serialize_content(xml)
@@ -69,7 +69,7 @@ impl Operations {
 fn describe_checksum(checksum: Checksum) -> dto::Checksum {
     let checksum_type = Some(ChecksumType::from_static(checksum.coverage().name()));
     let mut described = dto::Checksum { checksum_type, ..Default::default() };
-    checksum::fill(checksum_fields!(described), Some(&checksum.without_count()));
+    checksum::fill(checksum_fields!(described), Some(&checksum));
     described
 }
 

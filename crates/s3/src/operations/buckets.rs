@@ -41,20 +41,21 @@ impl Operations {
             return Err(s3_error!(NotImplemented, "only a LocationConstraint may be configured"));
         }
         let grouping_depth = text::header(&request.headers, "x-cairn-grouping-depth")
-            .map_or(Ok(0), str::parse)
+            .map(str::parse)
+            .transpose()
             .map_err(|_| s3_error!(InvalidArgument, "x-cairn-grouping-depth must be 0 to 255"))?;
         let key = permit(&request.extensions).key();
-        let access = BucketAccess {
-            public_read: acl.as_ref().map_or(Ok(false), acl::is_public)?,
-            grants: [(key.id.clone(), Right::Owner)].into(),
-        };
+        let public_read = acl.as_ref().map_or(Ok(false), acl::is_public)?;
+        let access = BucketAccess { public_read, grants: [(key.id.clone(), Right::Owner)].into() };
         // Some clients try to create their bucket before each upload, which changes nothing.
         let exists = self.coordinator.node().peek_map().bucket_named(&bucket).is_some();
         if !exists {
             self.admit_change(permit(&request.extensions), 0, BUCKET_BYTES).await?;
         }
         let created = match self.admit_creation(&key.id) {
-            Ok(()) => self.coordinator.create_bucket(&bucket, grouping_depth, access).await,
+            Ok(()) => {
+                self.coordinator.create_bucket(&bucket, grouping_depth.unwrap_or(0), access).await
+            }
             // It is not tried, as the bucket may be removed meanwhile.
             Err(_) if exists && self.confirm_bucket(&bucket).await.is_ok() => {
                 Err(Error::BucketExists)
@@ -62,12 +63,20 @@ impl Operations {
             Err(refusal) => return Err(refusal),
         };
         let map = self.coordinator.node().map();
-        let is_anothers =
-            map.bucket_named(&bucket).is_some_and(|it| !it.allows(Some(key), Right::Write));
-        if created == Err(Error::BucketExists) && is_anothers {
-            return Err(s3_error!(BucketAlreadyExists, "somebody else has a bucket of that name"));
+        match map.bucket_named(&bucket).filter(|_| created == Err(Error::BucketExists)) {
+            Some(found) if !found.allows(Some(key), Right::Write) => {
+                return Err(s3_error!(
+                    BucketAlreadyExists,
+                    "somebody else has a bucket of that name"
+                ));
+            }
+            // A repeat asks for what already holds, unless it describes another bucket.
+            Some(found)
+                if found.allows(Some(key), Right::Owner)
+                    && found.allows(None, Right::Read) == public_read
+                    && grouping_depth.is_none_or(|depth| depth == found.grouping_depth) => {}
+            _ => drop(created.or_s3_error()?),
         }
-        created.or_s3_error()?;
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{bucket}")) }))
     }
 

@@ -14,6 +14,7 @@ use super::uploads::{Upload, part_number};
 use super::{Answer, Operations};
 use crate::checksum::{self, Algorithm, Checksum, Scheme, checksum_fields};
 use crate::error::{OrS3Error, from_cluster};
+use crate::guard::BucketUrl;
 use crate::metadata::{Annex, ObjectRecord, PartRecord, Record};
 use crate::parts::Layout;
 use crate::text;
@@ -40,8 +41,8 @@ impl Operations {
     ) -> Answer<CompleteMultipartUploadOutput> {
         let input = request.input;
         let parts = input.multipart_upload.and_then(|list| list.parts).unwrap_or_default();
-        let manifest = Manifest::read(parts, input.mpu_object_size, &request.headers)?;
         let upload = self.upload(&request.extensions, &input.key, &input.upload_id)?;
+        let manifest = Manifest::read(parts, input.mpu_object_size, &request.headers)?;
         let precondition = Precondition::in_headers(&request.headers)?;
         let (info, checksum) = match self.assemble(&upload, &manifest, &precondition).await {
             Err(error) if may_have_ended(&error) => {
@@ -52,11 +53,7 @@ impl Operations {
             outcome => outcome?,
         };
         let mut output = CompleteMultipartUploadOutput {
-            location: Some(format!(
-                "/{}/{}",
-                input.bucket,
-                text::encode_path(input.key.as_bytes())
-            )),
+            location: request.extensions.get().map(|bucket: &BucketUrl| bucket.of(&input.key)),
             bucket: Some(input.bucket),
             key: Some(input.key),
             e_tag: Some(text::etag(&info.attributes)),

@@ -7,7 +7,7 @@ use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use super::{Answer, Operations, allows_stale, owner, permit};
+use super::{Answer, Operations, allows_stale, initiator, owner, permit};
 use crate::error::OrS3Error;
 use crate::text;
 
@@ -54,6 +54,16 @@ impl Page {
         } else {
             key.into()
         })
+    }
+
+    /// In the first version of a listing, boto3 does not decode the prefix, and other clients do.
+    fn write_prefix_for_either_reader(&self) -> Option<String> {
+        let prefix = &self.query.prefix;
+        let is_plain = |it: char| {
+            !matches!(it, '%' | '+' | '\u{fffe}' | '\u{ffff}')
+                && (it >= ' ' || matches!(it, '\t' | '\n'))
+        };
+        if prefix.chars().all(is_plain) { Some(prefix.clone()) } else { self.write(prefix) }
     }
 
     fn write_if_any(&self, key: &Option<String>) -> Option<String> {
@@ -109,7 +119,7 @@ impl Operations {
             common_prefixes: page.prefixes(&listing),
             is_truncated: Some(listing.next.is_some()),
             max_keys: Some(page.query.limit as i32),
-            prefix: page.write(&page.query.prefix),
+            prefix: page.write_prefix_for_either_reader(),
             delimiter: page.write_if_any(&page.query.delimiter),
             encoding_type: page.encoding,
             ..Default::default()
@@ -234,6 +244,7 @@ impl Operations {
             initiated: Some(text::timestamp(id.created_ms())),
             storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
             owner: Some(owner()),
+            initiator: Some(initiator()),
             ..Default::default()
         });
         // A page may end with a common prefix, which has no upload to go on from.

@@ -16,6 +16,7 @@ mod post;
 mod precondition;
 mod read;
 mod tagging;
+pub mod unset;
 mod uploads;
 mod write;
 
@@ -32,11 +33,12 @@ pub use self::map_changes::Pacer;
 use crate::Config;
 use crate::guard::{Permit, Submission};
 use crate::metrics::Metrics;
+use crate::text::ACCOUNT;
 
 type Answer<T> = S3Result<S3Response<T>>;
 
-/// What the frontend and `s3s` call. The guard has already refused any input that these do not look
-/// at.
+/// What the frontend and `s3s` call. The guard has already refused or dropped any input that these
+/// do not look at.
 #[derive(Clone)]
 pub struct Operations {
     pub coordinator: Arc<Coordinator>,
@@ -68,7 +70,13 @@ fn allows_stale(headers: &HeaderMap) -> S3Result<bool> {
 
 /// All access keys belong to one account.
 fn owner() -> Owner {
-    Owner { id: Some("cairn".into()), display_name: Some("cairn".into()) }
+    Owner { id: Some(ACCOUNT.into()), display_name: Some(ACCOUNT.into()) }
+}
+
+/// So that account began every upload.
+fn initiator() -> Initiator {
+    let Owner { id, display_name } = owner();
+    Initiator { id, display_name }
 }
 
 /// Points each of the trait's methods at ours of the same name, which lets those live in files
@@ -97,6 +105,8 @@ forward! {
     delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput;
     get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
 
+    get_object_acl(GetObjectAclInput) -> GetObjectAclOutput;
+    put_object_acl(PutObjectAclInput) -> PutObjectAclOutput;
     get_object_tagging(GetObjectTaggingInput) -> GetObjectTaggingOutput;
     put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput;
     delete_object_tagging(DeleteObjectTaggingInput) -> DeleteObjectTaggingOutput;

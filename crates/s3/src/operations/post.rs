@@ -6,16 +6,17 @@ use s3s::{Body, HttpResponse, S3Result};
 
 use super::Operations;
 use super::direct::{ObjectRequest, xml_answer};
-use crate::guard::Success;
-use crate::text::{self, encode_component, encode_path};
+use crate::guard::{BucketUrl, Success};
+use crate::text::{self, encode_component};
 
 impl Operations {
     pub(super) async fn post_object(&self, request: ObjectRequest<'_>) -> S3Result<HttpResponse> {
         let (bucket, key) = (&request.permit.bucket().name, &*request.key.clone());
         let success: &Success = request.parts.extensions.get().expect("the guard read a form");
+        let url: &BucketUrl = request.parts.extensions.get().expect("the guard read a form");
         let headers = self.put_object(request).await?;
         let etag = text::header(&headers, ETAG).unwrap_or_default();
-        let mut location = format!("/{bucket}/{}", encode_path(key.as_bytes()));
+        let mut location = url.of(key);
 
         let mut response = HttpResponse::new(Body::empty());
         *response.status_mut() = match (&success.redirect, success.status.as_deref()) {

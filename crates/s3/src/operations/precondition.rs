@@ -16,9 +16,10 @@ use crate::text;
 /// What a client demands of the object that its write replaces or deletes.
 #[derive(Default, PartialEq)]
 pub struct Precondition {
-    is_absent: bool,
     /// As in `If-Match`: a list of them, or `*`.
     etags: Option<String>,
+    /// As in `If-None-Match`.
+    excluded_etags: Option<String>,
     size_bytes: Option<i128>,
     modified: Option<SystemTime>,
 }
@@ -26,16 +27,12 @@ pub struct Precondition {
 impl Precondition {
     /// The guard has refused those of the headers that the operation does not take.
     pub fn in_headers(headers: &HeaderMap) -> S3Result<Self> {
-        let is_absent = match sole(headers, IF_NONE_MATCH, Some)? {
-            None => false,
-            Some("*") => true,
-            Some(_) => {
-                return Err(s3_error!(NotImplemented, "a write takes only * for If-None-Match"));
-            }
-        };
         Ok(Self {
-            is_absent,
             etags: sole(headers, IF_MATCH, |etags| Some(etags.into()))?,
+            excluded_etags: sole(headers, IF_NONE_MATCH, |etags| {
+                // As an ETag, a `*` in quotes would match no object, and so protect none.
+                (etags == "*" || !etags.contains('*')).then(|| etags.into())
+            })?,
             size_bytes: sole(headers, X_AMZ_IF_MATCH_SIZE, |size| size.parse().ok())?,
             modified: sole(headers, X_AMZ_IF_MATCH_LAST_MODIFIED_TIME, text::date)?,
         })
@@ -49,7 +46,7 @@ impl Precondition {
         });
         let modified = object.last_modified_time.clone().map(OffsetDateTime::from);
         let (size_bytes, modified) = (object.size.map(Into::into), modified.map(Into::into));
-        Self { is_absent: false, etags, size_bytes, modified }
+        Self { etags, excluded_etags: None, size_bytes, modified }
     }
 
     /// `None` if nothing is demanded: such a write is a plain one, which costs less.
@@ -62,7 +59,9 @@ impl Precondition {
         let Some(ObjectInfo { size_bytes, attributes, .. }) = object else {
             return self.etags.is_none();
         };
-        !self.is_absent
+        let is_excluded =
+            |etags: &String| lists(etags, attributes, |etag| etag.trim_start_matches("W/"));
+        !self.excluded_etags.as_ref().is_some_and(is_excluded)
             && self.etags.as_ref().is_none_or(|etags| lists(etags, attributes, |etag| etag))
             && self.size_bytes.is_none_or(|demanded| demanded == i128::from(*size_bytes))
             && self.modified.is_none_or(|time| time == text::whole_seconds(attributes.modified_ms))

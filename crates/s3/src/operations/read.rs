@@ -12,7 +12,9 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode, Uri};
 use s3s::dto::Range;
-use s3s::header::{X_AMZ_CHECKSUM_MODE, X_AMZ_MP_PARTS_COUNT};
+use s3s::header::{
+    X_AMZ_CHECKSUM_MODE, X_AMZ_CHECKSUM_TYPE, X_AMZ_MP_PARTS_COUNT, X_AMZ_TAGGING_COUNT,
+};
 use s3s::{S3Error, S3Result, s3_error};
 
 use super::conditions::{self, Verdict};
@@ -128,6 +130,11 @@ impl Operations {
             Checksum::remove_from(&mut answer);
             if let Some(checksum) = checksum.filter(|_| wants_checksum(headers)) {
                 checksum.add_to(&mut answer);
+                // The type is that of the object's checksum.
+                if let Some(whole) = ObjectRecord::decode(&object.metadata)?.checksum {
+                    let coverage = HeaderValue::from_static(whole.coverage().name());
+                    answer.insert(X_AMZ_CHECKSUM_TYPE, coverage);
+                }
             }
             if let count @ 1.. = object.info.attributes.parts {
                 answer.insert(X_AMZ_MP_PARTS_COUNT, count.into());
@@ -239,9 +246,12 @@ fn wants_checksum(request: &HeaderMap) -> bool {
     request.get(X_AMZ_CHECKSUM_MODE).is_some_and(|mode| mode == "ENABLED")
 }
 
-/// The guard has refused one that is malformed.
+/// HTTP lets a server ignore several ranges or a malformed one, and S3 does. The status then says
+/// that the answer is the whole object.
 fn range_in(headers: &HeaderMap) -> Option<Range> {
-    Range::parse(text::header(headers, header::RANGE)?).ok()
+    let mut values = headers.get_all(header::RANGE).iter();
+    let sole = values.next().filter(|_| values.next().is_none())?;
+    Range::parse(sole.to_str().ok()?).ok()
 }
 
 fn to_read(range: Option<Range>) -> ByteRange {
@@ -261,7 +271,7 @@ fn describe(
     uri: &Uri,
 ) -> S3Result<HeaderMap> {
     let (size_bytes, attributes) = (object.info.size_bytes, &object.info.attributes);
-    let record = ObjectRecord::decode(&object.metadata)?;
+    let (record, tag_count) = ObjectRecord::decode_with_tag_count(&object.metadata)?;
     let mut headers = HeaderMap::with_capacity(12);
     headers.insert(header::ETAG, text::etag_header(attributes));
     headers.insert(header::LAST_MODIFIED, text::http_date(attributes.modified_ms));
@@ -275,6 +285,11 @@ fn describe(
         Verdict::Failed => return Err(s3_error!(PreconditionFailed, "the object has changed")),
         Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
     }
+    if let Some(count) = tag_count {
+        headers.insert(X_AMZ_TAGGING_COUNT, count.into());
+    }
+    // The last bytes of an empty object are all of it, which no `Content-Range` can say.
+    let range = range.filter(|it| !matches!((it, size_bytes), (Range::Suffix { length: 1.. }, 0)));
     let span = to_read(range).clip(size_bytes);
     headers.insert(header::CONTENT_LENGTH, (span.end - span.start).into());
     if range.is_none() {

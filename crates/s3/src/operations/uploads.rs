@@ -15,7 +15,7 @@ use s3s::dto::{
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::list::page_size;
-use super::{Answer, Operations, owner, permit, submission};
+use super::{Answer, Operations, initiator, owner, permit, submission};
 use crate::checksum::{self, Algorithm, Scheme, checksum_fields};
 use crate::error::OrS3Error;
 use crate::metadata::{Annex, PartRecord, Record, UploadRecord};
@@ -152,6 +152,7 @@ impl Operations {
             is_truncated: Some(is_truncated),
             storage_class: Some(StorageClass::from_static(StorageClass::STANDARD)),
             owner: Some(owner()),
+            initiator: Some(initiator()),
             checksum_algorithm,
             checksum_type,
             ..Default::default()

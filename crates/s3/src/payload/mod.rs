@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
@@ -82,7 +82,7 @@ pub fn stalled() -> S3Error {
 }
 
 /// The answer to a body whose framing would be stored as if it were the object.
-pub fn undecodable_chunks() -> S3Error {
+fn undecodable_chunks() -> S3Error {
     s3_error!(
         InvalidRequest,
         "an aws-chunked body needs a STREAMING- value in x-amz-content-sha256"
@@ -122,6 +122,16 @@ impl Payload {
         Self::new(source_of(body, memory.connection()), verifier, memory, stall_timeout)
     }
 
+    /// Of bytes that are all here.
+    pub fn of_whole(
+        whole: Bytes,
+        verifier: Box<Verifier>,
+        memory: Charge,
+        stall_timeout: Duration,
+    ) -> Self {
+        Self::new(stream::iter([Ok(whole)]).boxed(), verifier, memory, stall_timeout)
+    }
+
     /// The declared length.
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
@@ -135,6 +145,11 @@ impl Payload {
     /// Asks for a checksum. Call it before reading.
     pub fn compute(&mut self, algorithm: Algorithm) -> S3Result<()> {
         self.verifier.as_mut().expect(FINISHED).compute(algorithm)
+    }
+
+    /// Asks for the checksum that S3 gives an object, unless another has been asked for.
+    pub fn compute_default(&mut self) {
+        self.verifier.as_mut().expect(FINISHED).compute_unless_chosen(Algorithm::Crc64Nvme);
     }
 
     /// Some more of the bytes, or `None` at their end.
@@ -164,14 +179,33 @@ impl Payload {
         self.verifier.take().expect(FINISHED).finish()
     }
 
-    /// All of a short body, checked. It stays charged for as long as it is kept.
-    pub async fn collect(mut self) -> S3Result<Bytes> {
+    /// All of a short body, checked and then amended. It stays charged for as long as it is kept.
+    pub async fn collect(mut self, amend: impl FnOnce(&mut [u8])) -> S3Result<Bytes> {
         self.most_held_bytes = self.size_bytes;
         let mut whole = Vec::new();
         while let Some(pieces) = self.next().await? {
             pieces.iter().for_each(|piece| whole.extend_from_slice(piece));
         }
         self.finish()?;
+        amend(&mut whole);
+        Ok(Arc::new(self.memory).attach(whole.into()))
+    }
+
+    /// All of a body whose length was not declared, unchecked. Its verifier's is the most allowed.
+    pub async fn collect_undeclared(mut self) -> S3Result<Bytes> {
+        self.most_held_bytes = self.size_bytes;
+        let mut whole = Vec::new();
+        while !self.is_read {
+            let batch = self.gather().await?;
+            if self.copied_bytes > self.size_bytes {
+                let mib = self.size_bytes >> 20;
+                return Err(s3_error!(
+                    MissingContentLength,
+                    "a body over {mib} MiB needs a Content-Length"
+                ));
+            }
+            whole.extend_from_slice(&batch);
+        }
         Ok(Arc::new(self.memory).attach(whole.into()))
     }
 

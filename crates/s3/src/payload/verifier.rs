@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use fast_md5::Md5;
+use hyper::header::CONTENT_ENCODING;
 use hyper::{HeaderMap, StatusCode};
 use s3s::crypto::{Checksum as _, Sha256};
 use s3s::header::{CONTENT_MD5, X_AMZ_CONTENT_SHA256, X_AMZ_DECODED_CONTENT_LENGTH};
@@ -10,6 +11,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use super::chunked::{Decoder, malformed_trailer};
 use crate::checksum::{Algorithm, Checksum, Hasher};
 use crate::error::unlisted;
+use crate::metadata::is_aws_chunked;
 use crate::signing::Chain;
 use crate::text;
 
@@ -20,6 +22,9 @@ pub struct Verifier {
     size_bytes: u64,
     seen_bytes: u64,
     decoder: Option<Decoder>,
+    /// Whether the body is called `aws-chunked` though it is not to be decoded, and all of it so far
+    /// could be the size of a chunk.
+    may_be_framed: bool,
     claimed_md5: Option<Vec<u8>>,
     /// `None` while they are lent out.
     hashes: Option<Hashes>,
@@ -53,6 +58,7 @@ impl Verifier {
             size_bytes,
             seen_bytes: 0,
             decoder: None,
+            may_be_framed: false,
             claimed_md5: None,
             hashes: Some(Hashes { md5: Md5::new(), sha256: None, checksum: None }),
         })
@@ -96,6 +102,9 @@ impl Verifier {
             None => None,
         };
         let mut verifier = Self::new(size_bytes);
+        let encodings = headers.get_all(CONTENT_ENCODING).iter();
+        let mut encodings = encodings.flat_map(|list| list.as_bytes().split(|&byte| byte == b','));
+        verifier.may_be_framed = decoder.is_none() && encodings.any(is_aws_chunked);
         (verifier.decoder, verifier.claimed_md5) = (decoder, claimed_md5);
         verifier.hashes().sha256 = sha256;
         Ok(verifier)
@@ -123,14 +132,16 @@ impl Verifier {
 
     /// Computes this checksum, whether or not the client gives it.
     pub fn compute(&mut self, algorithm: Algorithm) -> S3Result<()> {
-        let (hasher, _) = self
-            .hashes()
-            .checksum
-            .get_or_insert_with(|| (Hasher::new(algorithm), Claimed::Nowhere));
-        let (sent, expected) = (hasher.algorithm.name(), algorithm.name());
+        let (sent, expected) = (self.compute_unless_chosen(algorithm).name(), algorithm.name());
         (sent == expected).then_some(()).ok_or_else(|| {
             s3_error!(InvalidRequest, "the checksum is {sent}, but {expected} was asked for")
         })
+    }
+
+    /// The same if none has been chosen yet. Gives the one that will be computed.
+    pub fn compute_unless_chosen(&mut self, algorithm: Algorithm) -> Algorithm {
+        let new = || (Hasher::new(algorithm), Claimed::Nowhere);
+        self.hashes().checksum.get_or_insert_with(new).0.algorithm
     }
 
     /// The declared length, without any framing.
@@ -140,6 +151,9 @@ impl Verifier {
 
     /// Takes the next bytes off the wire, and returns the data in them, which is still to be hashed.
     pub fn decode(&mut self, input: Bytes) -> S3Result<Vec<Bytes>> {
+        if self.may_be_framed {
+            self.rule_out_framing(&input)?;
+        }
         let data = match &mut self.decoder {
             None => vec![input],
             Some(decoder) => {
@@ -150,6 +164,17 @@ impl Verifier {
         };
         self.seen_bytes += data.iter().map(|piece| piece.len() as u64).sum::<u64>();
         if self.seen_bytes > self.size_bytes { Err(self.wrong_length()) } else { Ok(data) }
+    }
+
+    /// Objects that come from other stores can have `aws-chunked` left in their metadata. Their
+    /// bytes are taken as they are, unless they begin like a chunk.
+    fn rule_out_framing(&mut self, input: &[u8]) -> S3Result<()> {
+        let Some(at) = input.iter().position(|byte| !byte.is_ascii_hexdigit()) else {
+            return Ok(());
+        };
+        self.may_be_framed = false;
+        let is_size = self.seen_bytes + at as u64 > 0 && b";\r\n \t".contains(&input[at]);
+        if is_size { Err(super::undecodable_chunks()) } else { Ok(()) }
     }
 
     pub fn hashes(&mut self) -> &mut Hashes {

@@ -1,0 +1,84 @@
+//! Taking in the body of a request that has been admitted.
+
+use std::sync::Arc;
+
+use hyper::HeaderMap;
+use hyper::body::{Body as _, Incoming};
+use hyper::header::CONTENT_LENGTH;
+use s3s::header::X_AMZ_DECODED_CONTENT_LENGTH;
+use s3s::{Body, S3Result, s3_error};
+
+use super::operation::Input;
+use super::{Guard, xml};
+use crate::clients::{Charge, Connection};
+use crate::payload::{Payload, Verifier};
+use crate::signing::Chain;
+
+/// Room for 10,000 parts with their checksums, or for 1,000 of the longest keys.
+const MAX_XML_BYTES: u64 = 4 << 20;
+
+/// A put needs its length before it begins. A body up to this long is read whole to find that out.
+pub const MAX_SHORT_BYTES: u64 = 16 << 20;
+
+impl Guard {
+    /// The body for `s3s`, which is verified XML or nothing; and the payload for the operation.
+    pub(super) async fn read_body(
+        &self,
+        input: Input,
+        headers: &mut HeaderMap,
+        body: Incoming,
+        chain: Option<Chain>,
+        connection: &Arc<Connection>,
+    ) -> S3Result<(Body, Option<Payload>)> {
+        let stall_timeout = self.config.stall_timeout();
+        match input {
+            Input::Nothing | Input::Source if body.size_hint().lower() > 0 => {
+                Err(s3_error!(UnexpectedContent, "this operation takes no body"))
+            }
+            Input::Nothing | Input::Source => Ok((Body::empty(), None)),
+            Input::Form => Err(s3_error!(InvalidArgument, "a form is signed in its fields")),
+            Input::Payload if is_undeclared(&body, headers) => {
+                let (most, memory) = (Verifier::new(MAX_SHORT_BYTES), Charge::new(connection));
+                let whole = Payload::of_request(body, most, memory, stall_timeout);
+                let whole = Box::pin(whole.collect_undeclared()).await?;
+                let verifier = Verifier::for_request(headers, Some(whole.len() as u64), chain)?;
+                let (verifier, memory) =
+                    (verifier.with_checksum(headers)?, Charge::new(connection));
+                Ok((Body::empty(), Some(Payload::of_whole(whole, verifier, memory, stall_timeout))))
+            }
+            Input::Payload => {
+                let length =
+                    body.size_hint().exact().filter(|_| headers.contains_key(CONTENT_LENGTH));
+                let verifier =
+                    Verifier::for_request(headers, length, chain)?.with_checksum(headers)?;
+                let memory = Charge::new(connection);
+                Ok((
+                    Body::empty(),
+                    Some(Payload::of_request(body, verifier, memory, stall_timeout)),
+                ))
+            }
+            Input::Xml | Input::PartList => {
+                let mut verifier = Verifier::for_request(headers, body.size_hint().exact(), chain)?;
+                if input == Input::Xml {
+                    verifier = verifier.with_checksum(headers)?;
+                }
+                if verifier.size_bytes() > MAX_XML_BYTES {
+                    return Err(s3_error!(MaxMessageLengthExceeded, "the XML is too long"));
+                }
+                let memory = Charge::new(connection);
+                let xml = Payload::of_request(body, verifier, memory, stall_timeout);
+                let xml = xml.collect(xml::rename_list_of_parts).await?;
+                xml::check(&xml)?;
+                headers.remove(X_AMZ_DECODED_CONTENT_LENGTH);
+                Ok((xml.into(), None))
+            }
+        }
+    }
+}
+
+/// Whether it comes in HTTP's chunks, and no header gives its length. One that does may be signed.
+fn is_undeclared(body: &Incoming, headers: &HeaderMap) -> bool {
+    body.size_hint().exact().is_none()
+        && !headers.contains_key(CONTENT_LENGTH)
+        && !headers.contains_key(X_AMZ_DECODED_CONTENT_LENGTH)
+}
