@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
 
+mod date_marks;
 #[path = "../harness/mod.rs"]
 mod harness;
 
@@ -78,6 +79,15 @@ fn an_upload_ends_only_once() {
 fn a_cluster_that_the_release_before_wrote_is_served_whole() {
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/upgrade.tar.gz");
     run("upgrade.After", &Cluster::dev_from(archive.as_ref()));
+}
+
+#[test]
+fn a_cluster_that_d2576b7_wrote_is_served_whole_whether_it_was_stopped_or_killed() {
+    for ending in ["stopped", "killed"] {
+        let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3");
+        let archive = format!("{folder}/upgrade_d2576b7.{ending}.tar.gz");
+        run("upgrade_d2576b7.After", &Cluster::dev_from(archive.as_ref()));
+    }
 }
 
 #[test]
