@@ -42,6 +42,7 @@ class Scene:
             s3.create_bucket(Bucket=name, ACL=acl)
         s3.put_object(**self.object, Body=b"confidential", Tagging="from=put")
         s3.put_bucket_cors(**self.bucket, **cors("https://*.example"))
+        s3.put_bucket_tagging(**self.bucket, Tagging={"TagSet": [{"Key": "of", "Value": "bucket"}]})
         upload_id = s3.create_multipart_upload(**self.object)["UploadId"]
         self.upload = self.object | {"UploadId": upload_id}
         self.part = self.upload | {"PartNumber": 1}
@@ -55,6 +56,7 @@ class Scene:
             s3.list_buckets(),
             s3.get_bucket_acl(**self.bucket),
             s3.get_bucket_cors(**self.bucket),
+            s3.get_bucket_tagging(**self.bucket),
             s3.list_objects_v2(**self.bucket),
             s3.get_object_tagging(**self.object),
             s3.list_multipart_uploads(**self.bucket),
@@ -73,6 +75,9 @@ OPERATIONS = {
     "GetBucketCors": (OWNER, lambda it: it.bucket),
     "PutBucketCors": (OWNER, lambda it: it.bucket | cors("*")),
     "DeleteBucketCors": (OWNER, lambda it: it.bucket),
+    "GetBucketTagging": (OWNER, lambda it: it.bucket),
+    "PutBucketTagging": (OWNER, lambda it: it.bucket | TAGS),
+    "DeleteBucketTagging": (OWNER, lambda it: it.bucket),
     "GetBucketSetting": (OWNER, lambda it: it.bucket),
     "PutBucketSetting": (OWNER, lambda it: it.bucket | {"BucketLoggingStatus": {}}),
     "DeleteBucketSetting": (OWNER, lambda it: it.bucket),

@@ -33,7 +33,8 @@ class Settings(BucketTest):
 
     def test_a_location_names_the_bucket_as_its_request_did(self):
         host = f"{self.bucket}.cairn.test:9000"
-        form = Form(self.s3.generate_presigned_post(self.bucket, "key"))
+        s3 = client(config=Config(signature_version="s3v4"))
+        form = Form(s3.generate_presigned_post(self.bucket, "key"))
         form.target, form.headers["Host"] = "/", host
         self.assertEqual(form.send().headers["Location"], f"http://{host}/key")
 

@@ -217,6 +217,13 @@ pub static OPERATIONS: &[Operation] = {
             ..on(Bucket, "PUT", "PutBucketCors", OWNER)
         },
         Operation { selectors: &["cors"], ..on(Bucket, "DELETE", "DeleteBucketCors", OWNER) },
+        Operation { selectors: &["tagging"], ..on(Bucket, "GET", "GetBucketTagging", OWNER) },
+        Operation {
+            input: Input::Xml,
+            selectors: &["tagging"],
+            ..on(Bucket, "PUT", "PutBucketTagging", OWNER)
+        },
+        Operation { selectors: &["tagging"], ..on(Bucket, "DELETE", "DeleteBucketTagging", OWNER) },
         SETTING,
         Operation { name: "PutBucketSetting", method: "PUT", input: Input::Xml, ..SETTING },
         Operation { name: "DeleteBucketSetting", method: "DELETE", ..SETTING },

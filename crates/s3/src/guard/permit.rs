@@ -93,7 +93,7 @@ impl Permit {
 
     /// Whether the request has a bucket, and that has CORS rules.
     pub fn has_cors_rules(&self) -> bool {
-        self.bucket.as_ref().is_some_and(|(bucket, _)| !bucket.cors.is_empty())
+        self.bucket.as_ref().is_some_and(|(bucket, _)| !bucket.settings.cors.is_empty())
     }
 
     /// The request's bucket, for an operation that needs a right on it.

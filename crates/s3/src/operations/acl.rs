@@ -1,7 +1,7 @@
 //! The two ACLs that a bucket can have, and its objects with it: `private` and `public-read`.
 
 use cairn_cluster::{ByteRange, Error};
-use cairn_map::Right;
+use cairn_map::{Right, Setting};
 use s3s::dto::*;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
@@ -30,10 +30,7 @@ impl Operations {
             (None, Some(policy)) => spells_public(policy)?,
             _ => return Err(not_one_acl()),
         };
-        let permit = permit(&request.extensions);
-        self.admit_change(permit, 0, 0).await?;
-        self.coordinator.set_public_read(permit.bucket().id, public_read).await.or_s3_error()?;
-        Ok(S3Response::new(PutBucketAclOutput::default()))
+        self.configure(permit(&request.extensions), Setting::PublicRead(public_read)).await
     }
 
     pub(super) async fn get_object_acl(
