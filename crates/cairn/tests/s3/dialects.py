@@ -93,7 +93,9 @@ class Fields(Test):
     def test_an_upload_that_never_was_is_the_first_thing_wrong_with_a_completion(self):
         parts = {"MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": "odd"}]}}
         complete = self.s3.complete_multipart_upload
-        self.assert_fails("NoSuchUpload", complete, **self.at("key"), UploadId="none", **parts)
+        for upload in "none", "abc123":
+            self.assert_fails("NoSuchUpload", complete, **self.at("key"), UploadId=upload, **parts)
+        self.assert_fails("InvalidPart", complete, **self.upload_one_part("key", b"")[0], **parts)
 
 
 class Ranges(Test):
@@ -105,10 +107,6 @@ class Ranges(Test):
             answer = Request("GET", url, headers=headers).send()
             whole = answer.status, answer.body, answer.headers["Content-Range"]
             self.assertEqual(whole, (200, b"value", None), headers)
-
-    def test_the_end_of_an_empty_object_is_all_of_it(self):
-        self.put("key", b"")
-        self.assertEqual([self.get(Range=it).status for it in ("bytes=-8", "bytes=0-")], [200, 416])
 
 
 class Signing(Test):

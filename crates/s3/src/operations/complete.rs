@@ -42,7 +42,12 @@ impl Operations {
         let input = request.input;
         let parts = input.multipart_upload.and_then(|list| list.parts).unwrap_or_default();
         let upload = self.upload(&request.extensions, &input.key, &input.upload_id)?;
-        let manifest = Manifest::read(parts, input.mpu_object_size, &request.headers)?;
+        let manifest = match Manifest::read(parts, input.mpu_object_size, &request.headers) {
+            Err(error) if *error.code() == S3ErrorCode::InvalidPart => {
+                return Err(upload.record().await.err().unwrap_or(error));
+            }
+            read => read?,
+        };
         let precondition = Precondition::in_headers(&request.headers)?;
         let (info, checksum) = match self.assemble(&upload, &manifest, &precondition).await {
             Err(error) if may_have_ended(&error) => {

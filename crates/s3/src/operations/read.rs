@@ -288,8 +288,6 @@ fn describe(
     if let Some(count) = tag_count {
         headers.insert(X_AMZ_TAGGING_COUNT, count.into());
     }
-    // The last bytes of an empty object are all of it, which no `Content-Range` can say.
-    let range = range.filter(|it| !matches!((it, size_bytes), (Range::Suffix { length: 1.. }, 0)));
     let span = to_read(range).clip(size_bytes);
     headers.insert(header::CONTENT_LENGTH, (span.end - span.start).into());
     if range.is_none() {
