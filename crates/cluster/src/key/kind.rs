@@ -3,6 +3,8 @@
 //! A new kind does not compile until it has a column in the table of properties, and an arm in
 //! each `match` here and in `maintenance/sweep.rs`.
 
+use cairn_map::Level;
+
 use super::{PART_TAIL_BYTES, Parsed, SCRAP_TAIL_BYTES, TAGS_TAIL_BYTES, UPLOAD_TAIL_BYTES};
 
 /// What a key holds. The numbers are stored.
@@ -88,8 +90,8 @@ properties! {
     /// If an operator has given its write up, a disk that returns with it hands it over as disputed.
     can_be_given_up         [yes    -      -    -       yes  -     -     -        ]
 
-    /// A disk that leaves keeps a copy that it cannot read, in case the fault passes.
-    is_kept_if_unreadable   [yes    -      yes  -       yes  -     -     -        ]
+    /// A disk keeps a copy that it must hand over and cannot read, in case the fault passes.
+    is_kept_if_unreadable   [yes    -      yes  yes     yes  -     -     -        ]
 
     /// Of two writes, the one that was born later came later. Salvaged values keep old versions.
     is_ordered_by_birth     [yes    yes    yes  -       yes  yes   yes   yes      ]
@@ -104,6 +106,14 @@ impl Kind {
     /// concerns several kinds is a row of the table.
     pub fn is_kind_of(self, key: &[u8]) -> bool {
         Parsed::of(key).is_some_and(|it| it.kind == self)
+    }
+
+    /// The feature level that must be active before such a key is written.
+    pub(crate) fn level(self) -> Level {
+        match self {
+            Self::Object | Self::Upload | Self::Part | Self::Salvage => Level::FIRST,
+            Self::Tags | Self::Claim | Self::Scrap | Self::PartScrap => Level::FIRST,
+        }
     }
 
     /// The length of what follows the name.
