@@ -54,6 +54,22 @@ fn every_source_file_that_the_architecture_names_has_the_functions_named_with_it
 }
 
 #[test]
+fn the_page_on_the_protocol_names_every_message_and_every_change_to_the_map() {
+    let page = fs::read_to_string(repository().join("docs/protocol.md")).unwrap();
+    let sources = files(&["crates/cluster/src/message", "crates/map/src/change.rs"]);
+    let code = String::from_iter(sources.map(|file| fs::read_to_string(file).unwrap()));
+    let variant = Regex::new(r"(?m)^    ([A-Z]\w+)").unwrap();
+    let mut missing = Vec::new();
+    for name in ["Request", "Op", "Question", "Change"] {
+        let (_, rest) = code.split_once(&format!(" enum {name} {{")).unwrap();
+        let (body, _) = rest.split_once("\n}").unwrap();
+        let names = variant.captures_iter(body).map(|it| it.extract::<1>().1[0]);
+        missing.extend(names.filter(|name| !page.contains(&format!("`{name}`"))));
+    }
+    assert_eq!(missing, ["Replica", "Upkeep"], "only these two wrap others, and need no row");
+}
+
+#[test]
 fn a_missing_file_or_heading_is_noticed() {
     let folder = tempfile::tempdir().unwrap();
     let page = folder.path().join("a.md");
