@@ -6,18 +6,29 @@ use std::net::{IpAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use cairn_map::registry::{Etcd, Registry};
 use cairn_map::{Change, REPLICAS};
-use cairn_net::{Client, Timing};
 
 use crate::authority::{self, Authority};
 use crate::config::{Config, Draft, Setting};
-use crate::founding::Founding;
+use crate::founding::{Founding, NEVER_RESTORED};
 use crate::manifest::{Manifest, ManifestNode};
 use crate::secrets::{self, SECRET_FILE, TOKEN_FILE};
 use crate::system;
 
 /// Kept, so that running `setup` again after a failure, or with more machines, founds nothing new.
 const FOUNDING_FILE: &str = "founding.json";
+
+const WAITS_AFTER_A_POWER_CUT: &str = "\
+After a power cut that takes etcd too, this cluster serves nothing until every node and disk is back,
+or an operator runs `cairn admin trust-registry`. That is because a restore of machines and etcd from
+backups looks just the same, and could bring old data back. If you will never restore them, as on
+physical machines, say so once. The cluster then starts by itself when most nodes are back:";
+
+const IS_NEVER_RESTORED: &str = "\
+This cluster is never restored: after a power cut it starts by itself when most nodes are back, and
+reads do not need etcd. Never put a machine or etcd back to a snapshot or a backup, or clients may get
+old data and lose writes. Before you take a backup that you may restore, run:";
 
 #[derive(clap::Args)]
 pub struct SetupArgs {
@@ -26,6 +37,15 @@ pub struct SetupArgs {
     /// The members of a running etcd
     #[arg(long, value_name = "URL,...", value_delimiter = ',', required = true)]
     etcd: Vec<String>,
+    /// Where the same members serve /metrics, if not there, as with --listen-client-http-urls
+    #[arg(long, value_name = "URL,...", value_delimiter = ',')]
+    etcd_metrics: Vec<String>,
+    // Off by default, as a restore could then bring old data back. Turn it on for physical machines.
+    // See `journal/a-power-cut-needs-no-operator.md` for what it gains.
+    /// Promise that no machine, and not etcd, is ever put back to a snapshot or a backup. After a
+    /// power cut the cluster then starts with most nodes, and reads do not need etcd
+    #[arg(long)]
+    never_restored: bool,
     /// The paths of each node's disks. {name} stands for the node's name
     #[arg(long, value_name = "PATH,...", value_delimiter = ',', required = true)]
     disks: Vec<String>,
@@ -65,7 +85,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     let out = std::path::absolute(&args.out)?;
     let shared = out.join("nodes");
     let (mut files, mut nodes, mut configs) = (Vec::new(), Vec::new(), Vec::new());
-    let mut enrolments = Vec::new();
+    let mut changes = Vec::from_iter(args.never_restored.then_some(NEVER_RESTORED));
     for machine in &machines {
         let (text, config) = draft(&args, machine, machines.len())
             .finish(&args.set, &shared)
@@ -84,7 +104,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             file.display()
         );
         nodes.push(ManifestNode::new(&config, "cairn", &file));
-        enrolments.push(Change::PutNode {
+        changes.push(Change::PutNode {
             name: config.name.clone(),
             zone: config.zone.clone(),
             address: config.listen.advertised().to_string(),
@@ -101,12 +121,18 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     }
     let founding = founding(&out.join(FOUNDING_FILE))?;
     // Once the cluster exists, an empty registry is a lost one, and must not be founded again.
-    if !out.join(Manifest::FILE).exists() {
-        let client = Client::new(config.credentials()?, None, Timing::default());
-        founding
-            .carry_out(&*config.registry.connect(&client, None)?, &enrolments)
-            .await
-            .context("cannot found the cluster")?;
+    let is_new = !out.join(Manifest::FILE).exists();
+    if is_new {
+        let found = async {
+            let etcd = config.registry.connect_to_etcd(None)?;
+            check_metrics(&etcd, config).await?;
+            founding.carry_out(&etcd, &changes).await?;
+            etcd.warnings().iter().for_each(|warning| eprintln!("Warning: {warning}.\n"));
+            anyhow::Ok(())
+        };
+        found.await.context("cannot found the cluster")?;
+    } else if !args.etcd_metrics.is_empty() {
+        check_metrics(&config.registry.connect_to_etcd(None)?, config).await?;
     }
     for (file, text) in files {
         fs::write(file, text)?;
@@ -125,6 +151,27 @@ Then, from here:
   cairn admin --cluster {out} wait
 
 The first access key is in {out}/cluster.json."
+    );
+    let (choice, other) = match (is_new, args.never_restored) {
+        (true, false) => (WAITS_AFTER_A_POWER_CUT, true),
+        (true, true) => (IS_NEVER_RESTORED, false),
+        // An operator may have taken the word back since, and a repeat must not give it again.
+        (false, true) => ("--never-restored changes nothing in a cluster that exists. Run:", true),
+        (false, false) => return Ok(()),
+    };
+    println!("\n{choice}\n\n  cairn admin --cluster {out} never-restored {other}");
+    Ok(())
+}
+
+/// Fails if URLs were given for etcd's metrics, and do not show when it restarts.
+async fn check_metrics(etcd: &Etcd, config: &Config) -> Result<()> {
+    let urls = &config.registry.etcd_metrics;
+    ensure!(
+        urls.is_empty() || etcd.shows_restarts().await?,
+        "most members of this etcd do not show their start times at /metrics of {}; give \
+         --etcd-metrics one URL for each member, from its --listen-client-http-urls or \
+         --listen-metrics-urls",
+        urls.join(", ")
     );
     Ok(())
 }
@@ -150,6 +197,9 @@ fn draft(args: &SetupArgs, machine: &Machine, machines: usize) -> Draft {
         draft.secure(&format!("{}.tls", machine.name), authority::CERTIFICATE_FILE);
     }
     draft.set("registry.etcd", args.etcd.clone());
+    if !args.etcd_metrics.is_empty() {
+        draft.set("registry.etcd_metrics", args.etcd_metrics.clone());
+    }
     draft.set("cluster.first_nodes", machines as i64);
     draft
 }

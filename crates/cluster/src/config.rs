@@ -40,7 +40,8 @@ pub struct Config {
     /// and the registry are both down. That shortcut is off by default, as reads could be old after
     /// such a restore. Take it only on physical machines. The gain in speed is not settled: the
     /// median of three runs was 45,321 operations a second against 41,506, but the ranges overlap.
-    /// See `journal/hearing-the-third-member.md`.
+    /// See `journal/hearing-the-third-member.md`. A cluster that is
+    /// [never restored](cairn_map::Map::is_never_restored) takes the shortcut whatever this says.
     pub memory_snapshots: bool,
     /// The least time before a read turns to another replica. It adapts upwards from here.
     pub min_hedge: Duration,

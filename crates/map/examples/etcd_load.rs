@@ -28,6 +28,7 @@ async fn main() -> Outcome<()> {
     let lineage = SystemTime::UNIX_EPOCH.elapsed()?.as_nanos() as u64;
     let connect = |node: u32| {
         Etcd::new(&EtcdConfig {
+            metrics: Vec::new(),
             endpoints: endpoints.to_vec(),
             first_endpoint: node as usize,
             prefix: format!("/cairn-load/{lineage}"),

@@ -157,7 +157,9 @@ impl Map {
         let buckets = self.buckets().map(|it| private(it)).collect();
         // A rebuild takes the copy that is ratified furthest, which should be a whole one if it can.
         let ratified = Epoch(self.ratified.0.saturating_sub(1));
-        Self { access_keys: Default::default(), buckets, ratified, ..self.clone() }
+        // An operator may have taken that back since, too.
+        let (access_keys, is_never_restored) = Default::default();
+        Self { access_keys, is_never_restored, buckets, ratified, ..self.clone() }
     }
 
     /// Whether it was rebuilt so far beyond `epoch` that it stands in for every history which led

@@ -93,6 +93,13 @@ pub enum Command {
     },
     /// Says that the registry has only restarted, so that nodes which went down with it stop waiting
     TrustRegistry,
+    /// Says whether machines and etcd are never put back to a snapshot or a backup. If so, the cluster
+    /// starts by itself after a power cut, and reads do not need etcd
+    NeverRestored {
+        /// true or false
+        #[arg(action = clap::ArgAction::Set)]
+        promised: bool,
+    },
     /// Has every disk forget the future dates that wrong clocks gave to objects that are now deleted
     ForgetFutureDates,
     /// Starts verifying every byte on every disk now
@@ -159,6 +166,9 @@ pub struct Status {
     /// What is broken though the cluster is whole.
     #[serde(default)]
     pub warnings: Vec<String>,
+    /// Whether an operator has said that machines and etcd are never restored.
+    #[serde(default)]
+    pub never_restored: bool,
     /// How many there are.
     pub partitions: u32,
     /// How many partitions are being moved or rebuilt.

@@ -36,6 +36,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         epoch: map.epoch().0,
         troubles,
         warnings,
+        never_restored: map.is_never_restored(),
         partitions: map.partition_count(),
         moving: map.moving().count(),
         last_move_epoch: map.last_seated_at().0,

@@ -24,6 +24,8 @@ pub struct RegistrySettings {
     /// there is no journal entry.
     pub embedded: Option<SocketAddr>,
     pub etcd: Vec<String>,
+    /// Where those members serve `/metrics`, if not at the same URLs.
+    pub etcd_metrics: Vec<String>,
     pub prefix: String,
     /// With `https` endpoints, encrypts the calls to etcd; the next two also identify this node to
     /// it. Off by default, as they need certificates. Set them unless etcd's network is trusted,
@@ -39,6 +41,7 @@ impl Default for RegistrySettings {
         Self {
             embedded: None,
             etcd: Vec::new(),
+            etcd_metrics: Vec::new(),
             prefix: "/cairn".into(),
             authority_file: None,
             certificate_file: None,
@@ -69,15 +72,23 @@ impl RegistrySettings {
         if let Some(address) = self.embedded {
             return Ok(Arc::new(RemoteRegistry::new(client, address)));
         }
+        Ok(Arc::new(self.connect_to_etcd(source)?))
+    }
+
+    /// The same, where the registry is known to be etcd.
+    pub fn connect_to_etcd(&self, source: Option<IpAddr>) -> Result<Etcd> {
         let config = EtcdConfig {
             endpoints: self.etcd.clone(),
+            metrics: self.etcd_metrics.clone(),
             first_endpoint: rand::random::<u16>().into(),
             prefix: self.prefix.clone(),
             tls: self.tls()?,
             source,
             keep_history: self.compact_history.then_some(ETCD_HISTORY),
         };
-        Ok(Arc::new(Etcd::new(&config).map_err(|why| anyhow!("`registry.etcd`: {why}"))?))
+        let or_metrics =
+            if self.etcd_metrics.is_empty() { "" } else { " or `registry.etcd_metrics`" };
+        Etcd::new(&config).map_err(|why| anyhow!("`registry.etcd`{or_metrics}: {why}"))
     }
 
     fn tls(&self) -> Result<Option<EtcdTls>> {

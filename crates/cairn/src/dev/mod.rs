@@ -17,11 +17,11 @@ use self::nodes::Nodes;
 use crate::config::Setting;
 use crate::manifest::Manifest;
 use crate::signals::{self, Hangup};
-use crate::{RemoteRegistry, system};
+use crate::{RemoteRegistry, founding, system};
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "The folder remembers --nodes, --disks, the sizes and --etcd. Raise --nodes or --disks to grow the cluster."
+    after_help = "The folder remembers --nodes, --disks, the sizes, --etcd and --never-restored. Raise --nodes or --disks to grow the cluster."
 )]
 pub struct DevArgs {
     /// The folder for all state and logs
@@ -65,6 +65,12 @@ pub struct DevArgs {
     /// Keep the map in this etcd, and not in the folder
     #[arg(long, value_name = "URL,...", value_delimiter = ',')]
     etcd: Option<Vec<String>>,
+    // Off by default, as a restore could then bring old data back. Give it to try what production may
+    // use. See `journal/a-power-cut-needs-no-operator.md` for what it gains.
+    /// Promise that the folder, or a part of it, is never put back to an earlier state. The cluster
+    /// then starts with most nodes, and reads do not need the registry
+    #[arg(long)]
+    never_restored: bool,
     /// Set anything else in each node's configuration, such as cluster.rebuild_after=10s
     #[arg(long, value_name = "NAME=VALUE")]
     set: Vec<Setting>,
@@ -104,7 +110,11 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
         }
     };
     let client = Client::new(credentials, None, Timing::default());
-    folder.found_once(&*config.registry.connect(&client, None)?).await?;
+    let registry = config.registry.connect(&client, None)?;
+    folder.found_once(&*registry).await?;
+    if args.never_restored {
+        founding::say_never_restored(&*registry).await.context("cannot apply --never-restored")?;
+    }
 
     let nodes = Nodes::new(&manifest);
     let running = async {

@@ -246,10 +246,15 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             that sends its old date gets 304 for If-Modified-Since, and passes If-Unmodified-Since, \
             though the bytes have changed. Empty such clients' caches. No object is lost."
             .into(),
+        Command::NeverRestored { promised: true } => "This promises that no machine, and not etcd, \
+            is ever put back to a snapshot or a backup. If one is, nodes may serve old values, and \
+            writes may be lost."
+            .into(),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)
         | Command::Undrain(_)
         | Command::GiveUp(_)
+        | Command::NeverRestored { promised: false }
         | Command::Scrub
         | Command::CreateKey { .. }
         | Command::Grant { .. }

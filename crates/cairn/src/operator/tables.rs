@@ -18,6 +18,9 @@ pub fn headline(status: &Status) -> String {
     text += &format!(
         "\nNodes: {nodes}. Buckets: {buckets}. Partitions: {partitions}, of which {moving} are moving. Epoch {epoch}. Last move: epoch {last_move_epoch}."
     );
+    if status.never_restored {
+        text += "\nNever restored: it starts by itself after a power cut, and no backup may be put back.";
+    }
     text
 }
 

@@ -55,6 +55,7 @@ impl EtcdCluster {
         let read = |name| fs::read(self.file(name)).unwrap();
         EtcdConfig {
             endpoints: self.endpoints(),
+            metrics: Vec::new(),
             first_endpoint: 0,
             prefix: prefix.into(),
             tls: self.tls.then(|| EtcdTls {

@@ -9,6 +9,7 @@ mod configuration;
 mod dev;
 mod disks;
 mod etcd;
+mod etcd_settings;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;
@@ -16,6 +17,7 @@ mod inspection;
 mod jobs;
 mod logs;
 mod membership;
+mod never_restored;
 mod recovery;
 mod runbook;
 mod secrets;

@@ -291,7 +291,7 @@ pub async fn expect_a_new_run(registry: &dyn Registry, before: Run) -> Run {
     assert_eq!(registry.vouch(before.id).await, Err(Error::Conflict));
     assert_eq!(registry.check_run().await, Ok(run));
     registry.vouch(run.id).await.unwrap();
-    let vouched = Run { is_vouched: true, ..run };
+    let vouched = Run { is_vouched: true, shows_restore: false, ..run };
     assert_eq!((registry.run().await, registry.check_run().await), (Ok(vouched), Ok(vouched)));
     vouched
 }

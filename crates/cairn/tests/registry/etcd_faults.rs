@@ -116,6 +116,34 @@ async fn a_run_outlasts_a_rolling_restart_but_no_restart_of_all_members_and_no_r
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restored_snapshot_shows_however_much_is_written_since_and_a_restart_does_not() {
+    let mut etcd = EtcdCluster::start();
+    let registry = client(&etcd);
+    let start = founded(&*registry).await;
+    let head = append_many(&*registry, start, 20).await[19].position;
+    let check = async || patiently(async || registry.check_run().await).await.0.unwrap();
+    etcd.back_up();
+    let restarted = check().await;
+    assert!(!restarted.is_vouched && !restarted.shows_restore);
+
+    etcd.save_snapshot();
+    etcd.restore_snapshot();
+    // These take the Raft index beyond where it was.
+    append_many(&*client(&etcd), head, 100).await;
+    assert!(check().await.shows_restore);
+    etcd.back_up();
+    let run = check().await;
+    assert!(run.shows_restore, "a restart hides no restore");
+
+    registry.vouch(run.id).await.unwrap();
+    etcd.back_up();
+    assert!(!check().await.shows_restore);
+    etcd.save_snapshot();
+    etcd.restore_snapshot();
+    assert!(check().await.shows_restore);
+}
+
 /// The client lists two members of three. One is left over from before the restore, with no peers.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_was_left_running_does_not_hide_that_the_others_were_restored() {

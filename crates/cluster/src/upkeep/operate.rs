@@ -50,6 +50,8 @@ pub enum Operation {
     /// Has every disk forget the dates of deleted objects that are ahead of the clocks, so that it
     /// marks no more new objects. One of those may then pass for a deleted one, by its date.
     ForgetFutureDates,
+    /// Says that the cluster is [never restored](Map::is_never_restored), or takes that back.
+    SetNeverRestored(bool),
 }
 
 impl Host {
@@ -73,6 +75,7 @@ impl Host {
             }
             Operation::AcceptSurvivor(partition) => self.accept(vec![partition]).await,
             Operation::TrustRegistry => self.trust_registry().await,
+            Operation::SetNeverRestored(is_so) => self.set_never_restored(is_so).await,
             Operation::Scrub => self.ask_every_node(|| Question::Scrub).await,
             Operation::ForgetFutureDates => {
                 let last_s = self.node.time_of_day_ms().await / 1000;
@@ -172,6 +175,7 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
         | Operation::AcceptSurvivor(_)
         | Operation::Scrub
         | Operation::TrustRegistry
+        | Operation::SetNeverRestored(_)
         | Operation::ForgetFutureDates
         | Operation::RebuildRegistry { .. } => Vec::new(),
     }

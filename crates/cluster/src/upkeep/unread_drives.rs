@@ -9,6 +9,7 @@ use cairn_map::{Disk, DiskId, Loss, Map, Presence};
 use parking_lot::Mutex;
 
 use super::Host;
+use super::disk::Slot;
 
 pub(super) struct UnreadDrives {
     /// The paths that did not open when the node started.
@@ -32,16 +33,25 @@ impl Host {
     /// The paths of those that no operator has written off since.
     pub(super) fn unread_drives(&self, map: &Map) -> Vec<String> {
         let waits = self.trust().waits();
-        let mut paths: Vec<_> = self.slots.read(|slots| {
-            let unread = slots.iter().filter(|(_, it)| it.is_unread(waits)).map(|(path, _)| path);
-            let absent = self.unread_drives.absent.iter().filter(|it| !slots.contains_key(*it));
-            unread.chain(absent).cloned().collect()
-        });
+        let mut paths = self.drives_absent_or(|slot| slot.is_unread(waits));
         let before = self.unread_drives.declared_before.lock();
         for disk in self.declared(map).filter(|it| !before.contains(&it.id)) {
             paths.retain(|path| *path != disk.path);
         }
         paths
+    }
+
+    /// Those that would be unread if this node had to wait at its next start.
+    pub(super) fn unreadable_drives(&self) -> Vec<String> {
+        self.drives_absent_or(|slot| slot.is_failing() || slot.is_foreign)
+    }
+
+    fn drives_absent_or(&self, is_unread: impl Fn(&Slot) -> bool) -> Vec<String> {
+        self.slots.read(|slots| {
+            let unread = slots.iter().filter(|(_, it)| is_unread(it)).map(|(path, _)| path);
+            let absent = self.unread_drives.absent.iter().filter(|it| !slots.contains_key(*it));
+            unread.chain(absent).cloned().collect()
+        })
     }
 
     /// What to do about those at whose paths the map has no disk to miss.

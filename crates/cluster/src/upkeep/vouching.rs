@@ -10,11 +10,14 @@
 //! beyond their epochs, and they cannot undo what is written next.
 //!
 //! A node that kept running has forgotten nothing, and goes on as ever.
+//!
+//! In a cluster that is [never restored](Map::is_never_restored), an operator has vouched beforehand. Most
+//! nodes are then enough, and no disk is marked.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
 
-use cairn_map::registry::{Error, RunId};
+use cairn_map::registry::{Error, Run, RunId};
 use cairn_map::{Change, Disk, Epoch, Map, Node, NodeId, Refusal, Rule, VoterRole};
 use futures::future::join_all;
 
@@ -22,10 +25,16 @@ use super::Host;
 use super::disk::Slot;
 use crate::jobs::Blocker;
 use crate::message::{Answer, Question};
-use crate::{NodeReport, OperationError, Trust};
+use crate::{Instant, NodeReport, OperationError, ProposeError, Trust};
 
-/// How many nodes a message names.
+/// How many nodes or disks a message names.
 const MAX_NAMES: usize = 12;
+/// Where most nodes are enough, the others are waited for so many times `silent_after`. If the
+/// operator's word is false, one of them may know that.
+const GRACE_PERIODS: u32 = 2;
+
+/// Since when most nodes have been heard in a run.
+type MajoritySince = Option<(RunId, Instant)>;
 
 impl Host {
     pub(super) fn trust(&self) -> Trust {
@@ -73,6 +82,7 @@ impl Host {
     async fn follow_run(&self) -> Result<(), Error> {
         let (registry, before) = (&self.node.env.registry, self.trust());
         let mut run = registry.run().await?;
+        *self.last_run.lock() = run;
         if before == Trust::Believed(run.id) {
             return Ok(());
         }
@@ -85,8 +95,8 @@ impl Host {
             Trust::Believed(run.id)
         } else if before.waits() {
             let are_read = self.slots.read(|slots| slots.values().all(Slot::has_had_its_say));
-            let agrees =
-                are_read && self.unread(&map).is_empty() && self.unread_drives(&map).is_empty();
+            let lacks_none = || self.unread(&map).is_empty() && self.unread_drives(&map).is_empty();
+            let agrees = are_read && (needs_only_most_nodes(&map, run) || lacks_none());
             match agrees && !self.disks_have_seen_more_than(&map) {
                 true => Trust::Agrees(run.id),
                 false => Trust::Waiting,
@@ -112,7 +122,7 @@ impl Host {
     /// The controller's part. Its checks also keep the registry's record of its run up to date.
     pub(super) async fn keep_vouching(&self) {
         let (registry, job) = (&self.node.env.registry, self.node.job("vouch", None, "times"));
-        let mut check_due = self.node.now();
+        let (mut check_due, mut majority_since) = (self.node.now(), None);
         loop {
             let is_due = self.node.now() >= check_due;
             if is_due {
@@ -121,7 +131,7 @@ impl Host {
             let look = async {
                 match if is_due { registry.check_run() } else { registry.run() }.await? {
                     run if run.is_vouched => Ok(()),
-                    run => self.vouch_if_all_agree(run.id).await,
+                    run => self.vouch_if_enough_agree(run, &mut majority_since).await,
                 }
             };
             job.attempt(Blocker::Registry, look).await.ok();
@@ -130,14 +140,44 @@ impl Host {
         }
     }
 
-    async fn vouch_if_all_agree(&self, run: RunId) -> Result<(), Error> {
+    async fn vouch_if_enough_agree(
+        &self,
+        run: Run,
+        since: &mut MajoritySince,
+    ) -> Result<(), Error> {
         let map = self.follower().refresh().await?;
         let trusts = self.trusts().await?;
-        if !self.unheard(&map, run, &trusts).await.is_empty() {
+        if is_refused(&map, run, &trusts) {
             return Ok(());
         }
+        let are_all_heard = self.unheard(&map, run.id, &trusts).await.is_empty();
+        let all_kept_running = map.node_ids().all(|node| kept_running(&trusts, node, run.id));
+        if are_all_heard && (all_kept_running || !needs_only_most_nodes(&map, run)) {
+            return self.vouch_as_all_agree(&map, run.id, &trusts).await;
+        }
+        let has_majority = needs_only_most_nodes(&map, run)
+            && map.is_majority(|node| is_heard(&trusts, node, run.id));
+        let (now, grace) = (self.node.now(), self.upkeep.silent_after * GRACE_PERIODS);
+        *since = has_majority.then(|| since.filter(|it| it.0 == run.id).unwrap_or((run.id, now)));
+        if since.is_some_and(|(_, since)| are_all_heard || now - since >= grace)
+            && self.vouch_unless_a_node_knows_better(run).await?
+        {
+            tracing::info!(
+                path = "vouched-by-most",
+                "most nodes agree with the restarted registry"
+            );
+        }
+        Ok(())
+    }
+
+    async fn vouch_as_all_agree(
+        &self,
+        map: &Map,
+        run: RunId,
+        trusts: &BTreeMap<NodeId, Trust>,
+    ) -> Result<(), Error> {
         // To agree is not to have every write: one that all members flushed has changed no map.
-        let kept_running = |node| trusts.get(&node) == Some(&Trust::Believed(run));
+        let kept_running = |node| kept_running(trusts, node, run);
         let waited = |disk: &&Disk| !kept_running(disk.node);
         let disks = map.disks().filter(|disk| has_opened(disk) && !disk.is_lost()).filter(waited);
         let marks = disks.map(|it| Change::MarkUnvouched { disk: it.id, opened_at: it.opened_at });
@@ -168,9 +208,7 @@ impl Host {
         run: RunId,
         trusts: &BTreeMap<NodeId, Trust>,
     ) -> Vec<&'a Node> {
-        let heard = [Trust::Believed(run), Trust::Agrees(run)];
-        let others =
-            map.nodes().filter(|it| !trusts.get(&it.id).is_some_and(|it| heard.contains(it)));
+        let others = map.nodes().filter(|it| !is_heard(trusts, it.id, run));
         let counted = others.map(|node| async move {
             let counts = node.voter_role != VoterRole::WrittenOff
                 || self.ask_briefly(node.id, Question::Probe).await.is_some();
@@ -179,20 +217,47 @@ impl Host {
         join_all(counted).await.into_iter().flatten().collect()
     }
 
-    /// Takes an operator's word that the registry was not restored, unless a node knows better.
-    pub(super) async fn trust_registry(&self) -> Result<(), OperationError> {
-        let run = self.node.env.registry.check_run().await?;
+    /// False if one does.
+    async fn vouch_unless_a_node_knows_better(&self, run: Run) -> Result<bool, Error> {
         let nodes = self.follower().refresh().await?.node_ids().collect();
-        self.probe_all(nodes).await?.ok_or(OperationError::RegistryIsRestored)?;
+        if self.probe_all(nodes).await?.is_none() {
+            return Ok(false);
+        }
         if !run.is_vouched {
             self.leap().await?;
         }
-        self.node.env.registry.vouch(run.id).await?;
+        self.node.env.registry.vouch(run.id).await.map(|()| true)
+    }
+
+    /// Takes an operator's word that the registry was not restored, unless it or a node knows better.
+    pub(super) async fn trust_registry(&self) -> Result<(), OperationError> {
+        let run = self.node.env.registry.check_run().await?;
+        if run.shows_restore && is_refused(&self.node.map(), run, &self.trusts().await?) {
+            return Err(OperationError::RegistryShowsRestore);
+        }
+        if !self.vouch_unless_a_node_knows_better(run).await? {
+            return Err(OperationError::RegistryIsRestored);
+        }
         let map = self.follower().refresh().await?;
         let marked = map.disks().filter(|disk| !disk.unvouched.is_empty());
         let changes = marked.map(|disk| Change::ClearUnvouched { disk: disk.id }).collect();
         self.follower().propose_each(changes).await?;
         Ok(())
+    }
+
+    /// The word works at once, even while nodes wait and can ratify nothing. Taking it back must
+    /// outlast a rebuild of the registry.
+    pub(super) async fn set_never_restored(&self, is_so: bool) -> Result<(), OperationError> {
+        let change = Change::SetNeverRestored { is_never_restored: is_so };
+        let made = match is_so {
+            true => self.node.propose(change).await,
+            false => self.guard.reshape(change).await,
+        };
+        made.map(drop).map_err(|error| match error {
+            ProposeError::Refused(refusal) => refusal.into(),
+            ProposeError::Registry(error) => error.into(),
+            ProposeError::Unratified => OperationError::Unratified,
+        })
     }
 
     /// Why this node does not agree.
@@ -234,14 +299,29 @@ impl Host {
         let read =
             async { Some((self.node.env.registry.run().await.ok()?, self.trusts().await.ok()?)) };
         let read = self.node.env.runtime.within(self.upkeep.peer_timeout, read).await.flatten();
-        let unheard = match read {
-            Some((run, trusts)) if !run.is_vouched => self.unheard(map, run.id, &trusts).await,
-            _ => Vec::new(),
-        };
         let waiting = format!("{} went down together with the registry", names(&waiting));
-        Some(match unheard.is_empty() {
-            true => format!("{waiting}, and will open their disks once it has heard every node"),
-            false => format!(
+        let (unheard, is_enough) = match read {
+            Some((run, trusts)) if is_refused(map, run, &trusts) => {
+                return Some(format!("{waiting}, and {}", OperationError::RegistryShowsRestore));
+            }
+            Some((run, trusts)) if !run.is_vouched => {
+                (self.unheard(map, run.id, &trusts).await, needs_only_most_nodes(map, run))
+            }
+            _ => (Vec::new(), map.is_never_restored()),
+        };
+        Some(match (unheard.is_empty(), is_enough) {
+            (true, false) => {
+                format!("{waiting}, and will open their disks once it has heard every node")
+            }
+            (true, true) => {
+                format!("{waiting}, and will open their disks once it has heard most nodes")
+            }
+            (false, true) => format!(
+                "{waiting}, and will open their disks once it has heard most nodes, unless one has \
+                 seen changes that it lacks. It has yet to hear from {}",
+                names(&unheard)
+            ),
+            (false, false) => format!(
                 "{waiting}, and open no disk until it has heard from {}, with every disk. Start \
                  those. {WAY_OUT}. If it was, run `cairn admin rebuild-registry`, with --without for \
                  nodes that are gone for good",
@@ -251,14 +331,37 @@ impl Host {
     }
 }
 
-fn has_opened(disk: &Disk) -> bool {
+/// An operator's word counts for nothing against the registry's own.
+fn needs_only_most_nodes(map: &Map, run: Run) -> bool {
+    map.is_never_restored() && !run.shows_restore
+}
+
+/// Whether only a rebuild will do. If most nodes kept running and follow the restored log, it has
+/// every ratified change, as when etcd is moved to other machines by way of a snapshot.
+fn is_refused(map: &Map, run: Run, trusts: &BTreeMap<NodeId, Trust>) -> bool {
+    run.shows_restore && !map.is_majority(|node| kept_running(trusts, node, run.id))
+}
+
+fn kept_running(trusts: &BTreeMap<NodeId, Trust>, node: NodeId, run: RunId) -> bool {
+    trusts.get(&node) == Some(&Trust::Believed(run))
+}
+
+fn is_heard(trusts: &BTreeMap<NodeId, Trust>, node: NodeId, run: RunId) -> bool {
+    kept_running(trusts, node, run) || trusts.get(&node) == Some(&Trust::Agrees(run))
+}
+
+pub(super) fn has_opened(disk: &Disk) -> bool {
     disk.opened_at > Epoch(0)
 }
 
 fn names(nodes: &[&Node]) -> String {
-    let named: Vec<_> = nodes.iter().take(MAX_NAMES).map(|node| node.name.as_str()).collect();
-    match nodes.len() - named.len() {
-        0 => named.join(", "),
-        more => format!("{} and {more} more", named.join(", ")),
+    abridge(&Vec::from_iter(nodes.iter().map(|node| node.name.clone())))
+}
+
+/// The first few of `names`, and how many more there are.
+pub(super) fn abridge(names: &[String]) -> String {
+    match names.split_at_checked(MAX_NAMES) {
+        Some((named, more @ [_, ..])) => format!("{} and {} more", named.join(", "), more.len()),
+        _ => names.join(", "),
     }
 }

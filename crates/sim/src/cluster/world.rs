@@ -306,6 +306,9 @@ fn first_map(layout: &Layout) -> Map {
         grouping_depth,
         access: Default::default(),
     };
-    map.apply(&nodes.chain([bucket]).collect::<Vec<_>>()).expect("an empty map takes these");
+    let promise =
+        layout.is_never_restored.then_some(Change::SetNeverRestored { is_never_restored: true });
+    map.apply(&nodes.chain([bucket]).chain(promise).collect::<Vec<_>>())
+        .expect("an empty map takes these");
     map
 }

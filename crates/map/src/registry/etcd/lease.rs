@@ -1,5 +1,6 @@
 //! The controller's lease, and the housekeeping of etcd that goes with holding it.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::Etcd;
@@ -7,6 +8,10 @@ use super::layout::{decode, encode};
 use super::messages::{Compaction, Compare, LeaseGrant, LeaseId, LeaseReply, Operation, Range};
 use crate::NodeId;
 use crate::registry::Error;
+
+pub(super) const COMPACTION_REFUSED: &str = "etcd does not let Cairn compact its history, so it will \
+    fill up and stop; give Cairn's user in etcd the role `root`, or start etcd with \
+    `--auto-compaction-retention=5m` and set `registry.compact_history = false`";
 
 /// A revision of etcd, and when it was the latest.
 #[derive(Clone, Copy)]
@@ -20,7 +25,12 @@ impl Etcd {
         let Self { client, layout, .. } = self;
         loop {
             match self.holder().await? {
-                (Some((holder, _)), _) if holder != node => return Ok(holder),
+                (Some((holder, _)), _) if holder != node => {
+                    // Compacting is for the holder to do, and to complain of.
+                    self.is_compaction_refused.store(false, Relaxed);
+                    self.sighting.lock().take();
+                    return Ok(holder);
+                }
                 (Some((_, lease)), revision) => {
                     let renewed = client.call("/etcdserverpb.Lease/LeaseKeepAlive", lease).await?;
                     let LeaseReply { seconds, .. } = renewed.reply;
@@ -75,14 +85,22 @@ impl Etcd {
         let now = Sighting { revision, at: Instant::now() };
         let due = {
             let mut sighting = self.sighting.lock();
-            let due = sighting.take_if(|sighting| sighting.at.elapsed() >= keep);
+            // To compact nothing shows a new holder at once whether it may.
+            let first = sighting.is_none().then_some(Sighting { revision: 0, ..now });
+            let due = sighting.take_if(|sighting| sighting.at.elapsed() >= keep).or(first);
             sighting.get_or_insert(now);
             due
         };
-        if let Some(Sighting { revision, .. }) = due
-            && let Err(error) =
-                self.client.call::<()>("/etcdserverpb.KV/Compact", Compaction { revision }).await
-        {
+        let Some(Sighting { revision, .. }) = due else { return };
+        let compact = "/etcdserverpb.KV/Compact";
+        let outcome = self.client.call_if_allowed::<()>(compact, Compaction { revision }).await;
+        let is_refused = matches!(outcome, Ok(None));
+        // It is then tried again at each renewal, so that the complaint ends soon after its cause.
+        self.sighting.lock().take_if(|_| is_refused);
+        if !self.is_compaction_refused.swap(is_refused, Relaxed) && is_refused {
+            tracing::warn!("{COMPACTION_REFUSED}");
+        }
+        if let Err(error) = outcome {
             // Most likely somebody else has compacted further already.
             tracing::debug!(%error, "etcd's history was not compacted");
         }

@@ -14,6 +14,8 @@ pub struct Header {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct Member {
+    #[prost(uint64, tag = "1")]
+    pub id: u64,
     #[prost(bool, tag = "5")]
     pub is_learner: bool,
 }
@@ -22,6 +24,15 @@ pub struct Member {
 pub struct MemberList {
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<Member>,
+}
+
+#[derive(Clone, PartialEq, Message)]
+pub struct MemberStatus {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
+    /// Of the last entry of the Raft log that the member knows to be committed.
+    #[prost(uint64, tag = "5")]
+    pub raft_index: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]

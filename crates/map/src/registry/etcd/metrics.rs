@@ -4,21 +4,25 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::join_all;
+use http_body_util::{BodyExt, Empty, Limited};
+use hyper::client::conn::http1;
+use hyper::{Request, Uri, header};
+use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
-use tonic::codegen::http::Uri;
 
 use super::client::{Client, MEMBER_TIMEOUT};
 use super::{EtcdConfig, EtcdTls};
 
 /// The page is some 150 KB long.
-const MAX_PAGE_BYTES: u64 = 16 << 20;
+const MAX_PAGE_BYTES: usize = 16 << 20;
 
 /// etcd works out its start time anew for each page, from a time of boot in whole seconds. So the
 /// least step of its clock can move that by a second. A long step is what follows when a machine is
@@ -39,7 +43,7 @@ pub(super) struct Process {
 
 impl Process {
     fn on_page(page: &str) -> Option<Self> {
-        // The last line may have been cut short.
+        // A page without a length may have been cut short in its last line.
         let (page, _) = page.rsplit_once('\n')?;
         let after = |name| page.lines().find_map(|line| line.strip_prefix(name)).map(String::from);
         let started_at: f64 = after("process_start_time_seconds ")?.parse().ok()?;
@@ -49,6 +53,10 @@ impl Process {
             started_at_ms: (started_at * 1000.0).round() as u64,
             mark: marked.and_then(|(_, rest)| rest.split_once('"')?.0.parse().ok()),
         })
+    }
+
+    pub fn is_of(&self, member: u64) -> bool {
+        self.member.contains(&format!("server_id=\"{member:x}\""))
     }
 
     pub fn is(&self, other: &Self) -> bool {
@@ -67,10 +75,18 @@ pub(super) struct Metrics {
 
 impl Metrics {
     pub fn new(config: &EtcdConfig) -> Result<Self, String> {
-        let parse = |url: &String| url.parse().map_err(|_| format!("{url}: this is not a URL"));
+        let parse = |url: &String| match url.parse::<Uri>() {
+            Ok(uri) if uri.scheme_str() == Some("http") => Ok(uri),
+            Ok(uri) if uri.scheme_str() == Some("https") && config.tls.is_some() => Ok(uri),
+            Ok(uri) if uri.scheme_str() == Some("https") => {
+                Err(format!("{url}: https needs the certificate of etcd's authority"))
+            }
+            _ => Err(format!("{url}: this is not a URL that starts with http:// or https://")),
+        };
+        let urls = if config.metrics.is_empty() { &config.endpoints } else { &config.metrics };
         let tls = config.tls.as_ref().map(connector).transpose();
         Ok(Self {
-            members: config.endpoints.iter().map(parse).collect::<Result<_, _>>()?,
+            members: urls.iter().map(parse).collect::<Result<_, _>>()?,
             tls: tls.map_err(|error| format!("the certificates for etcd: {error}"))?,
             source: config.source,
         })
@@ -99,12 +115,13 @@ impl Metrics {
         join_all(self.members.iter().enumerate().map(ask)).await.into_iter().flatten().collect()
     }
 
-    async fn page(&self, member: &Uri) -> io::Result<Vec<u8>> {
+    async fn page(&self, member: &Uri) -> io::Result<Bytes> {
         let host = member.host().unwrap_or_default();
         let name = host.trim_matches(['[', ']']);
-        let port = member.port_u16().unwrap_or(if self.tls.is_some() { 443 } else { 80 });
+        let tls = self.tls.as_ref().filter(|_| member.scheme_str() == Some("https"));
+        let port = member.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 });
         let stream = self.dial(name, port).await?;
-        let Some(tls) = &self.tls else { return get(stream, host).await };
+        let Some(tls) = tls else { return get(stream, host).await };
         let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
         get(tls.connect(name, stream).await?, host).await
     }
@@ -123,14 +140,19 @@ impl Metrics {
     }
 }
 
-/// In HTTP/1.0 a reply is neither chunked nor compressed, and ends with the connection.
-async fn get(mut stream: impl AsyncRead + AsyncWrite + Unpin, host: &str) -> io::Result<Vec<u8>> {
-    stream.write_all(format!("GET /metrics HTTP/1.0\r\nHost: {host}\r\n\r\n").as_bytes()).await?;
-    stream.flush().await?;
-    let mut page = Vec::new();
-    // A proxy that speaks only gRPC hangs up rudely. That is an answer, which shows nothing.
-    stream.take(MAX_PAGE_BYTES).read_to_end(&mut page).await.ok();
-    Ok(page)
+async fn get(stream: impl AsyncRead + AsyncWrite + Unpin, host: &str) -> io::Result<Bytes> {
+    let request = Request::get("/metrics").header(header::HOST, host).body(Empty::<Bytes>::new());
+    let request = request.map_err(io::Error::other)?;
+    let (mut sender, connection) =
+        http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+    let exchange = async move {
+        // A port that speaks only gRPC hangs up. That is an answer, which shows nothing.
+        let Ok(response) = sender.send_request(request).await else { return Ok(Bytes::new()) };
+        let page = Limited::new(response.into_body(), MAX_PAGE_BYTES).collect().await;
+        Ok(page.map_err(io::Error::other)?.to_bytes())
+    };
+    // The connection ends when `sender` is dropped.
+    futures::join!(exchange, connection).0
 }
 
 fn connector(tls: &EtcdTls) -> Result<TlsConnector, Box<dyn std::error::Error>> {

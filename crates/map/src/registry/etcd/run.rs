@@ -8,20 +8,27 @@
 //! If too few members are listed, or show their processes, each client takes etcd to have restarted before its
 //! own first check, and begins a run.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use serde::{Deserialize, Serialize};
 
 use super::Etcd;
 use super::layout::{decode, encode};
-use super::messages::{Compare, Operation, Range};
+use super::messages::{Compare, KeyValue, Operation, Range};
 use super::metrics::Process;
 use crate::registry::{Error, Run, RunId};
+
+pub(super) const HIDDEN: &str = "too few of etcd's members show their start times, so each node that \
+    starts takes etcd to have restarted; list every member in `registry.etcd`, and if they serve \
+    /metrics elsewhere, as with `--listen-client-http-urls`, list those URLs in `registry.etcd_metrics`";
 
 /// More clients than start at once.
 const MAX_FORERUNNERS: usize = 4096;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 struct Record {
-    run: Run,
+    id: RunId,
+    is_vouched: bool,
     /// The last that was seen of each member.
     processes: Vec<Process>,
     /// How many members etcd had. It may be restored with fewer.
@@ -29,6 +36,9 @@ struct Record {
     /// The runs that led up to this one and that nobody vouched for, the latest first. Clients that
     /// see no processes would otherwise end each other's runs for ever.
     forerunners: Vec<RunId>,
+    shows_restore: bool,
+    /// What the [lead](super::raft_index) of the Raft index was at least, when it was last noted.
+    raft_lead: Option<i64>,
 }
 
 /// What the members have said of themselves.
@@ -40,7 +50,26 @@ struct Census {
     seen: Vec<Process>,
 }
 
+impl Census {
+    fn can_tell(&self) -> bool {
+        self.seen.len() > self.members / 2
+    }
+}
+
 impl Record {
+    /// An earlier release wrote none of the last two fields. A zero is the default of each.
+    fn decode(pair: &KeyValue) -> Result<Self, Error> {
+        decode(&KeyValue { value: [&pair.value[..], &[0, 0]].concat().into(), ..pair.clone() })
+    }
+
+    fn run(&self) -> Run {
+        Run { id: self.id, is_vouched: self.is_vouched, shows_restore: self.shows_restore }
+    }
+
+    fn vouched(self) -> Self {
+        Self { is_vouched: true, shows_restore: false, ..self }
+    }
+
     fn has(&self, process: &Process) -> bool {
         self.processes.iter().any(|it| it.is(process))
     }
@@ -56,13 +85,13 @@ impl Record {
     }
 
     fn began_with_or_after(&self, run: RunId) -> bool {
-        self.run.id == run || self.forerunners.contains(&run)
+        self.id == run || self.forerunners.contains(&run)
     }
 }
 
 impl Etcd {
     pub(super) async fn recorded_run(&self) -> Result<Run, Error> {
-        Ok(self.record().await?.0.run)
+        Ok(self.record().await?.0.run())
     }
 
     pub(super) async fn checked_run(&self) -> Result<Run, Error> {
@@ -70,22 +99,26 @@ impl Etcd {
             // First, so that the processes are known to have lasted through this reading.
             let (recorded, unchanged) = self.record().await?;
             let census = self.census().await?;
-            let can_tell = census.seen.len() > census.members / 2;
+            let can_tell = census.can_tell();
             let goes_on = if can_tell {
                 let known = census.seen.iter().filter(|it| recorded.has(it));
                 known.count() > census.members.max(recorded.members) / 2
             } else if census.answers >= self.metrics.listed().div_ceil(2) {
                 self.drawn.lock().is_some_and(|run| recorded.began_with_or_after(run))
             } else {
-                return Err(Error::Unavailable("most of etcd's members do not answer".into()));
+                let why = "most of etcd's members do not answer at /metrics";
+                return Err(Error::Unavailable(why.into()));
             };
             let mut record = if goes_on { recorded.clone() } else { self.successor(&recorded) };
             // Otherwise a restored member would be put on record under the run before.
             if can_tell || !goes_on {
                 record.note(&census);
             }
+            if !goes_on || record.raft_lead.is_none() {
+                self.note_raft_lead(&mut record).await?;
+            }
             if record == recorded {
-                return Ok(record.run);
+                return Ok(record.run());
             }
             match self.client.transact(vec![unchanged], vec![self.put(&record)]).await {
                 Err(Error::Conflict) => continue,
@@ -93,23 +126,21 @@ impl Etcd {
             }
             match (goes_on, can_tell) {
                 (true, _) => {}
+                _ if record.shows_restore => tracing::warn!("etcd was restored from a snapshot"),
                 (false, true) => tracing::info!("etcd has restarted"),
-                (false, false) => tracing::warn!(
-                    "too few of etcd's members are listed in `registry.etcd`, or show their start \
-                     times at /metrics, so it is taken to have restarted"
-                ),
+                (false, false) => tracing::warn!("{HIDDEN}"),
             }
-            return Ok(record.run);
+            return Ok(record.run());
         }
     }
 
     pub(super) async fn vouch_for(&self, id: RunId) -> Result<(), Error> {
         loop {
             let (record, unchanged) = self.record().await?;
-            if record.run.id != id {
+            if record.id != id {
                 return Err(Error::Conflict);
             }
-            let vouched = Record { run: Run { id, is_vouched: true }, ..record };
+            let vouched = record.vouched();
             match self.client.transact(vec![unchanged], vec![self.put(&vouched)]).await {
                 Err(Error::Conflict) => {}
                 done => return done,
@@ -121,25 +152,44 @@ impl Etcd {
     pub(super) async fn begin_vouched_run(&self) -> Result<Operation, Error> {
         let mut record = self.successor(&self.record().await?.0);
         record.note(&self.census().await?);
-        record.run.is_vouched = true;
-        Ok(self.put(&record))
+        self.note_raft_lead(&mut record).await?;
+        Ok(self.put(&record.vouched()))
+    }
+
+    async fn note_raft_lead(&self, record: &mut Record) -> Result<(), Error> {
+        if let Some(lead) = self.raft_lead().await? {
+            let earlier = record.raft_lead.replace(lead.least);
+            record.shows_restore |= earlier.is_some_and(|earlier| lead.most < earlier);
+        }
+        Ok(())
+    }
+
+    /// Whether this client can tell when etcd restarts. If not, its warnings say what to do.
+    pub async fn shows_restarts(&self) -> Result<bool, Error> {
+        Ok(self.census().await?.can_tell())
     }
 
     async fn census(&self) -> Result<Census, Error> {
-        let members = self.client.count_members().await?.max(self.metrics.listed());
+        let members = self.client.voting_members().await?;
         let answers = self.metrics.processes(&self.client).await;
         let mut seen: Vec<_> = answers.iter().flatten().cloned().collect();
+        // The pages may be those of some other etcd.
+        seen.retain(|process| members.iter().any(|&id| process.is_of(id)));
         seen.sort_by(|a, b| a.member.cmp(&b.member));
         seen.dedup_by(|a, b| a.member == b.member);
-        Ok(Census { members, answers: answers.len(), seen })
+        let members = members.len().max(self.metrics.listed());
+        let census = Census { members, answers: answers.len(), seen };
+        self.hides_restarts.store(!census.can_tell(), Relaxed);
+        Ok(census)
     }
 
     fn successor(&self, earlier: &Record) -> Record {
         let id = *self.drawn.lock().insert(RunId(rand::random()));
-        let forerunners = [earlier.run.id].into_iter().chain(earlier.forerunners.iter().copied());
-        let kept = if earlier.run.is_vouched { 0 } else { MAX_FORERUNNERS };
+        let forerunners = [earlier.id].into_iter().chain(earlier.forerunners.iter().copied());
+        let kept = if earlier.is_vouched { 0 } else { MAX_FORERUNNERS };
         Record {
-            run: Run { id, is_vouched: false },
+            id,
+            is_vouched: false,
             forerunners: forerunners.take(kept).collect(),
             ..earlier.clone()
         }
@@ -150,11 +200,28 @@ impl Etcd {
         let key = self.layout.run();
         let pair =
             self.client.range(Range { key: key.clone(), ..Range::default() }).await?.pairs.pop();
-        let record = pair.as_ref().map(decode).transpose()?.unwrap_or_default();
+        let record = pair.as_ref().map(Record::decode).transpose()?.unwrap_or_default();
         Ok((record, Compare::is(key, pair.map(|it| it.value))))
     }
 
     fn put(&self, record: &Record) -> Operation {
         Operation::put(self.layout.run(), encode(record))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_record_of_an_earlier_release_is_read() {
+        let earlier = ((RunId(7), true), Vec::<Process>::new(), 3_usize, vec![RunId(5)]);
+        let pair = KeyValue { value: encode(&earlier), ..KeyValue::default() };
+        let record = Record::decode(&pair).unwrap();
+        assert_eq!(record.run(), Run::vouched(RunId(7)));
+        assert_eq!(
+            (record.members, record.forerunners, record.raft_lead),
+            (3, vec![RunId(5)], None)
+        );
     }
 }

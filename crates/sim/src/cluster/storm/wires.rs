@@ -89,6 +89,15 @@ impl Storm {
         self.world.registry.restart();
     }
 
+    /// The operator's word that the cluster is never restored is taken back for a while.
+    pub(super) async fn change_of_mind(&self) {
+        if self.world.layout.is_never_restored {
+            self.operate(Operation::SetNeverRestored(false)).await;
+            self.endure().await;
+            self.operate(Operation::SetNeverRestored(true)).await;
+        }
+    }
+
     pub(super) async fn registry_loss(&self) {
         self.restore_registry(State::default()).await;
     }
@@ -144,7 +153,15 @@ impl Storm {
         if self.world.orders().iter().any(|it| it.operation == Operation::TrustRegistry) {
             return;
         }
+        // To lose its data is not to be restored.
+        let is_backup = state.head().is_some();
+        if is_backup && self.world.layout.is_never_restored {
+            return;
+        }
         tracing::info!("the registry goes back to {:?}", state.head());
-        self.world.registry.restore(state);
+        match is_backup && dice::chance(0.2) {
+            true => self.world.registry.restore_snapshot(state),
+            false => self.world.registry.restore(state),
+        }
     }
 }
