@@ -14,7 +14,6 @@ use tokio::runtime::Runtime;
 
 use crate::harness::{Cluster, EtcdCluster, Signal, cairn, eventually};
 
-type Failure = Box<dyn std::error::Error + Send + Sync>;
 /// The methods that need the role `root`.
 type Denied = Arc<Mutex<Vec<&'static str>>>;
 
@@ -52,7 +51,7 @@ impl Relays {
     }
 }
 
-async fn relay(client: TcpStream, member: String, denied: Denied) -> Result<(), Failure> {
+async fn relay(client: TcpStream, member: String, denied: Denied) -> anyhow::Result<()> {
     const PERMISSION_DENIED: u32 = 7;
     let member = TcpStream::connect(member.trim_start_matches("http://")).await?;
     member.set_nodelay(true).and(client.set_nodelay(true))?;
@@ -63,7 +62,7 @@ async fn relay(client: TcpStream, member: String, denied: Denied) -> Result<(), 
         let is_denied = denied.lock().unwrap().iter().any(|it| request.uri().path().ends_with(it));
         let mut sender = sender.clone();
         async move {
-            Ok::<_, Failure>(match is_denied {
+            anyhow::Ok(match is_denied {
                 true => Response::builder()
                     .header("content-type", "application/grpc")
                     .header("grpc-status", PERMISSION_DENIED)
