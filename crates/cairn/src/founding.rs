@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use cairn_map::registry::{Error, Position, Registry, Snapshot};
-use cairn_map::{AccessKey, Change, ClusterId, Map, Right};
+use cairn_map::{AccessKey, Change, ClusterId, Level, Map, Right};
 use serde::{Deserialize, Serialize};
 
 use crate::secrets;
@@ -28,8 +28,13 @@ impl Founding {
     /// Founds the cluster, unless this founding already has. Safe to repeat after any failure.
     ///
     /// The first map has `changes`. Nodes enrol themselves, but those that it has need not compete to.
-    pub async fn carry_out(&self, registry: &dyn Registry, changes: &[Change]) -> Result<()> {
-        let mut map = Map::new(ClusterId(rand::random()), rand::random());
+    pub async fn carry_out(
+        &self,
+        registry: &dyn Registry,
+        changes: &[Change],
+        level: Level,
+    ) -> Result<()> {
+        let mut map = Map::new(ClusterId(rand::random()), rand::random()).starting_at(level);
         map.apply(&[&[Change::PutAccessKey(self.key.clone())], changes].concat())?;
         let position = Position::founding(self.lineage, map.epoch());
         if let Err(error) = registry.found(None, Snapshot { position, map: map.encode() }).await {

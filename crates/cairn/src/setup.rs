@@ -95,6 +95,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         let config = if file.exists() {
             Config::load(&file)?
         } else {
+            config.check_zone_beside(&configs)?;
             files.push((file.clone(), text));
             config
         };
@@ -126,7 +127,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         let found = async {
             let etcd = config.registry.connect_to_etcd(None)?;
             check_metrics(&etcd, config).await?;
-            founding.carry_out(&etcd, &changes).await?;
+            founding.carry_out(&etcd, &changes, config.data_path().max_level).await?;
             etcd.warnings().iter().for_each(|warning| eprintln!("Warning: {warning}.\n"));
             anyhow::Ok(())
         };

@@ -6,6 +6,7 @@ mod nodes;
 use std::io::Write;
 use std::path::PathBuf;
 use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
@@ -17,7 +18,9 @@ use self::nodes::Nodes;
 use crate::config::Setting;
 use crate::manifest::Manifest;
 use crate::signals::{self, Hangup};
-use crate::{RemoteRegistry, founding, system};
+use crate::{AdminClient, Command, RemoteRegistry, founding, system};
+
+const RAISE_LEVEL_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(
@@ -34,13 +37,13 @@ pub struct DevArgs {
     #[arg(long, value_name = "M", value_parser = clap::value_parser!(u16).range(1..=256))]
     disks: Option<u16>,
     /// The size of each disk, which is a sparse file [default: 8GiB]
-    #[arg(long, value_name = "S")]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
     disk_size: Option<ByteSize>,
     /// The size of an extent [default: to suit the disk]
-    #[arg(long, value_name = "S")]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
     extent_size: Option<ByteSize>,
     /// Each node's memory for cached object bytes [default: 256MiB]
-    #[arg(long, value_name = "S")]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
     cache_size: Option<ByteSize>,
     /// Node i serves S3 at 127.0.0.(10+i):P, and uses the next two ports too
     #[arg(long, value_name = "P", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(1..=65533))]
@@ -111,7 +114,7 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
     };
     let client = Client::new(credentials, None, Timing::default());
     let registry = config.registry.connect(&client, None)?;
-    folder.found_once(&*registry).await?;
+    folder.found_once(&*registry, config.data_path().max_level).await?;
     if args.never_restored {
         founding::say_never_restored(&*registry).await.context("cannot apply --never-restored")?;
     }
@@ -119,9 +122,14 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
     let nodes = Nodes::new(&manifest);
     let running = async {
         nodes.start().await?;
+        let has_every_feature = raise_level(&manifest).await;
         folder.publish(&manifest)?;
         // Nobody may be listening any more, and that is no reason to stop.
         let _ = write!(std::io::stdout(), "{}", greeting(&manifest, folder));
+        // The cluster may first need an operator.
+        while !has_every_feature && !raise_level(&manifest).await {
+            tokio::time::sleep(RAISE_LEVEL_EVERY).await;
+        }
         std::future::pending().await
     };
     let outcome = tokio::select! {
@@ -130,6 +138,13 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
     };
     // The registry outlives the nodes, which record in it that they stopped cleanly.
     outcome.and(nodes.stop().await)
+}
+
+/// Finishes an upgrade, since all nodes have started from one program. Says whether that is done.
+async fn raise_level(manifest: &Manifest) -> bool {
+    let client = AdminClient::of(manifest, &manifest.nodes[0]);
+    let raise = tokio::task::spawn_blocking(move || client.execute(&Command::RaiseLevel));
+    matches!(raise.await, Ok(Ok(_)))
 }
 
 fn greeting(manifest: &Manifest, folder: &DevFolder) -> String {

@@ -246,6 +246,9 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             that sends its old date gets 304 for If-Modified-Since, and passes If-Unmodified-Since, \
             though the bytes have changed. Empty such clients' caches. No object is lost."
             .into(),
+        Command::RaiseLevel => "After this, no node can go back to a release that lacks the new \
+            features."
+            .into(),
         Command::NeverRestored { promised: true } => "This promises that no machine, and not etcd, \
             is ever put back to a snapshot or a backup. If one is, nodes may serve old values, and \
             writes may be lost."

@@ -39,13 +39,18 @@ impl S3 {
 
     /// Lets the pages of `origin`, and no others, get from the bucket.
     pub fn allow_origin(&self, origin: &str) -> Result<(), String> {
-        let mut action = self.bucket.create_bucket(&self.credentials);
-        action.query_mut().insert("cors", "");
         let rules = format!(
             "<CORSConfiguration><CORSRule><AllowedOrigin>{origin}</AllowedOrigin>\
              <AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"
         );
-        body(self.agent.put(action.sign(SIGNED_FOR).as_str()).send(rules)).map(drop)
+        self.configure("cors", &rules)
+    }
+
+    /// Puts `xml` as the bucket's `setting`, such as `cors` or `tagging`.
+    pub fn configure(&self, setting: &str, xml: &str) -> Result<(), String> {
+        let mut action = self.bucket.create_bucket(&self.credentials);
+        action.query_mut().insert(setting, "");
+        body(self.agent.put(action.sign(SIGNED_FOR).as_str()).send(xml)).map(drop)
     }
 
     /// The status of a HeadBucket.

@@ -22,6 +22,8 @@ mod recovery;
 mod runbook;
 mod secrets;
 mod signals;
+mod upgrades;
+mod zones;
 
 /// What [`harness::Load`] gives when no request failed.
 const NO_FAILURES: [String; 0] = [];
