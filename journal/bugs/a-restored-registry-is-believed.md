@@ -35,6 +35,7 @@ machines; the oracle's excuse for this fault is gone. On real etcd: `a_run_outla
 
 - **Availability.** After a power cut that takes the registry too, one node or disk that stays away stops everything until an operator acts. Among 1,800 disks that will be usual. If all return, each disk needs a round with both
   peers, even after a clean stop, and the start takes a second or two longer (by the timers; not measured). The first start after an upgrade from a release with no runs is such a start.
+  **Later**, an operator could [say once that nothing is ever restored](../a-power-cut-needs-no-operator.md), and a restore of etcd's own snapshot was found to show in its Raft index.
 - **Load.** Each node reads one more key of the registry a second. The controller reads each etcd member's metrics, some 150 KB, every 4 s.
 - **Formats.** A field in each report and in each disk of the map, two kinds of change, two calls to the registry, and a key in etcd.
 

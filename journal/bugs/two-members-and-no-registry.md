@@ -14,6 +14,7 @@ same in both runs, so they must not answer.
 ## Attempts
 
 None can succeed while machines may be turned back with their memory. `memory_snapshots = false` rules that out, and reads then go on for the versions that the node which is asked knows to be committed.
+So does [an operator's word that the cluster is never restored](../a-power-cut-needs-no-operator.md).
 
 ## Test
 
