@@ -1,6 +1,6 @@
 # etcd with separate ports, and under access control
 
-An earlier study ran etcd 3.5.30 as its documents advise, and found two faults. Its figures are not repeated here.
+An earlier study ran etcd 3.5.30 as its documents advise, and found two faults. That was not run again.
 
 ## Metrics on another port
 
