@@ -22,7 +22,7 @@ Calls from one node of 24, counted by the scenes in `waiting_requests.rs`, with 
 | The same, while no disk has its vote: walks over a node's partitions, on all nodes | 1,210,520 | 24 | Once for each map; a question is woken by a new map or disk |
 | 1,000 for a missing bucket, each with a ListBuckets | 18,101 | 667 | A round each 2 ms × nodes |
 | 1,000 whose clients hang up at once | 23,000 | 667 | The same |
-| 1,000 for a bucket's settings, without the registry | 23,000 | 184 | The same; these shared nothing |
+| 1,000 for a bucket's settings, without the registry | 23,000 | 23 for each failed read of the registry | The same; these shared nothing |
 | 1,000 of `/health/whole` that share nothing | 23,004 | 667 | The same. The daemon did share these behind a lock, with no bound on the rate |
 | 1,000 unknown access keys: reads of the registry | 792 | 222 | A read each 0.2 ms × nodes |
 | 20 listings that cannot succeed: nodes asked | nearly all | 3 | The partition that failed the last pass is asked first |

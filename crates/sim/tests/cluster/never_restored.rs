@@ -112,6 +112,8 @@ fn the_word_can_be_given_while_nodes_wait() {
 #[test]
 fn a_word_that_was_taken_back_stays_so_through_a_rebuild() {
     holds_with(never_restored, async |stage| {
+        // One whose saved map lacks it cannot start without the registry, and a rebuild must name it.
+        until("all have saved a map", || stage.machines().iter().all(|it| it.has_joined())).await?;
         stage.order(Operation::SetNeverRestored(false)).await?;
         cut_all_power(&stage);
         stage.registry.restore(Default::default());

@@ -154,11 +154,12 @@ fn clients_that_hang_up_at_once_cause_no_more_rounds() {
 fn without_the_registry_requests_for_the_current_map_share_paced_rounds() {
     holds(async |world| {
         let _cut = world.cut(A, [REGISTRY]);
-        let calls = Calls::of(&world, "Deltas");
+        let (calls, reads) = (Calls::of(&world, "Deltas"), Calls::of(&world, "Read"));
         let answers = flood(&world, 1000, async |it| it.coordinator().current_map().await.is_ok());
         assert!(answers.await.into_iter().all(|it| it));
-        // The registry fails many callers at once, so their rounds come in bunches.
-        calls.expect_at_most(BURST * (NODES - 1));
+        calls.expect_paced_rounds();
+        // A read of the registry fails many callers at once, and those share one round.
+        calls.expect_at_most(reads.count.load(Relaxed) * (NODES - 1));
         Ok(())
     });
 }
