@@ -51,6 +51,11 @@ The study proposed to pass it on whenever a member lists the version. That would
 members *that lack it* are known to have every write. Where two members vote, a write may reach them only by a claim, which cannot carry such a record. There the disk waits for their rounds to copy it.
 Both have a scene in `loss_records.rs`, which fails on 6 seeds of 6 without its part.
 
+## Random runs
+
+6,759 fresh seeds of `cluster`, 1,215 of `forks` and 1,270 of `restores` had no failure. That says little here: of the 7,701 whose counters were read, only `forks` kept a copy at all, in two passes.
+So `random_rot_among_moves_and_roll_backs_erases_no_last_copy_and_heals` rots the copies of one key for good while disks are drained, lost, cut off and rolled back. 2,400 seeds of it kept a copy in 7,079 passes, and none failed.
+
 ## Cost
 
 - A drain waits for a failed put that has rotted, until a floor passes it. That takes a round of each member, so up to half of `seal_every`, and longer while a member is down or full. It was a wrong guess that one full member would not matter: it cannot copy the scraps, and so settles no seal.

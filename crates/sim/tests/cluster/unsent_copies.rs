@@ -8,7 +8,7 @@ use cairn_cluster::{Error, Operation};
 use cairn_map::{Epoch, NodeId};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::machinery::{dice, trace};
 use cairn_sim::cluster::{Cut, Layout, ms, until, until_nothing};
 use cairn_store::Stat;
 
@@ -313,5 +313,54 @@ fn a_disk_asks_for_the_seal_that_lets_a_rotten_failed_put_go() {
             }
             expect_for_good(&stage, value).await
         });
+    }
+}
+
+/// Random runs seldom rot every copy of one key while its disks move or go back.
+#[test]
+fn random_rot_among_moves_and_roll_backs_erases_no_last_copy_and_heals() {
+    let counters = holds_uncached(async |stage| {
+        for _ in 0..2 {
+            stage.add_newcomer().await?;
+        }
+        let (mut backups, mut cuts) = (Vec::new(), Vec::new());
+        for _ in 0..14 {
+            let node = [A, B, C, D, E][dice::within(0..5_usize)];
+            let disks = Vec::from_iter(stage.map().disks_of(node).map(|it| it.id));
+            let client = stage.client(WRITER).hanging_up_after(ms(1000));
+            let order = async |operation| stage.operate(READER, operation).await.ok();
+            match dice::within(0..12_u32) {
+                0 | 1 => drop(client.put(KEY, 1000).await),
+                2 => drop(client.delete("another").await),
+                3 => rot_where_it_is_good(&stage, &[node]),
+                4 | 5 => rot_where_it_is_good(
+                    &stage,
+                    &Vec::from_iter([A, B, C, D, E].into_iter().filter(|&it| it != node)),
+                ),
+                6 => drop(order(Operation::Drain(disks)).await),
+                7 => drop(order(Operation::DeclareLost(disks)).await),
+                8 if cuts.is_empty() => {
+                    cuts.push(stage.isolate(node));
+                    order(Operation::GiveUp(disks)).await;
+                }
+                8 | 9 => cuts.clear(),
+                10 => backups.push((node, stage.snapshot(node))),
+                _ => backups.pop().into_iter().for_each(|(node, it)| stage.bring_back(node, it)),
+            }
+            sleep(ms(dice::within(1500..3000))).await;
+        }
+        Ok(())
+    });
+    let has_all_seeds = std::env::var_os("CAIRN_SEEDS").is_none();
+    assert!(counters.get("unreadable-copy-kept") > 0 || !has_all_seeds, "no run has kept a copy");
+}
+
+fn rot_where_it_is_good(stage: &Stage, nodes: &[NodeId]) {
+    let key = stage.store_key(KEY);
+    for drive in nodes.iter().map(|&node| stage.machine(node).drives().remove(0)) {
+        if drive.contents().autopsy().read(&key).is_some() {
+            let places = places_in(stage, &drive, &key, &[50]);
+            places.into_iter().for_each(|it| drive.disk().flip_bit(it));
+        }
     }
 }
