@@ -21,6 +21,12 @@ pub enum Undecodable {
         "the map has format {0}, which this program does not know; use the Cairn that wrote it"
     )]
     Format(u8),
+    /// They have format 3, from which there is no step to the present one.
+    #[error(
+        "commit 8f6f3dc wrote this cluster, and no later Cairn opens it; nothing was changed. Run \
+         that build on it, and copy its objects to a new cluster as docs/upgrading.md says"
+    )]
+    FirstRelease,
     /// They are not what they should be.
     #[error("the registry's copy of the map is corrupt; rebuild the registry from the nodes")]
     Corrupt,
@@ -72,6 +78,11 @@ impl Map {
     pub fn encode(&self) -> Bytes {
         // Growing a buffer of megabytes step by step would touch three times as much memory.
         encode(self, self.partition_count() as usize * AMPLE_BYTES_PER_PARTITION)
+    }
+
+    /// Fails if this build cannot read the format of `snapshot`.
+    pub fn check_format(snapshot: &[u8]) -> Result<(), Undecodable> {
+        split_format(snapshot).map(drop)
     }
 
     /// From a snapshot.
@@ -148,7 +159,8 @@ fn decode_changes(delta: &[u8]) -> Result<(Format, Vec<Change>), Undecodable> {
 fn split_format(bytes: &[u8]) -> Result<(Format, &[u8]), Undecodable> {
     let (&number, body) = bytes.split_first().ok_or(Undecodable::Corrupt)?;
     let known = [Format::V7, Format::V9, Format::V10].into_iter().find(|&it| it as u8 == number);
-    Ok((known.ok_or(Undecodable::Format(number))?, body))
+    let unknown = if number == 3 { Undecodable::FirstRelease } else { Undecodable::Format(number) };
+    Ok((known.ok_or(unknown)?, body))
 }
 
 /// Bytes that are left over would be lost, so they are refused.
@@ -156,5 +168,28 @@ fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Undecodable> {
     match postcard::take_from_bytes(body) {
         Ok((value, [])) => Ok(value),
         _ => Err(Undecodable::Corrupt),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn maps_and_deltas_have_the_bytes_of_their_samples() {
+        let map = Map::blank();
+        let delta = map.delta(Checksum::of(&map), &[Change::Ratify { through: map.epoch() }]);
+        cairn_samples::Samples::default()
+            .of::<Map>()
+            .of::<DeltaHeader>()
+            .of::<Change>()
+            .of::<Refusal>()
+            .of::<registry::Call>()
+            .of::<Result<registry::Answer, registry::Error>>()
+            .of::<registry::State>()
+            .with("a whole map", map.encode())
+            .with("a whole delta", delta.unwrap())
+            .with("a leap", registry::leap(7))
+            .check("map");
     }
 }

@@ -4,10 +4,12 @@
 //! map that it led to. Each of those begins with its length, in four bytes. No later build can write
 //! these files, so a failure here is mended in `src/compat/`, or by keeping the old rule for old deltas.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::mem::discriminant;
 
 use cairn_map::{Change, Checksum, Level, Map, Undecodable};
+use cairn_samples::Samples;
+use xxhash_rust::xxh3::Xxh3;
 
 /// From commit 13e223f.
 const FORMAT_7: &[u8] = include_bytes!("format_7.bin");
@@ -55,6 +57,23 @@ fn a_delta_of_format_7_leads_from_one_old_map_to_the_next() {
 #[test]
 fn a_delta_of_format_9_leads_from_one_old_map_to_the_next() {
     assert_eq!(replay(FORMAT_9), 44, "that release had so many kinds of change");
+}
+
+/// The same steps, under the present rules of level 1. Those are frozen with each release.
+#[test]
+fn the_rules_give_the_maps_of_their_samples() {
+    let mut outcomes = BTreeMap::<_, Xxh3>::new();
+    for [before, delta, _] in steps(FORMAT_9) {
+        let (map, changes) = (Map::decode(before).unwrap(), Change::decode(delta).unwrap());
+        let Some(first) = changes.first().map(|it| format!("{it:?}")) else { continue };
+        let kind = first.split([' ', '(']).next().unwrap().to_owned();
+        let outcome = map.delta(Checksum::of(&map), &changes).unwrap_or_default();
+        outcomes.entry(kind).or_default().update(&outcome);
+    }
+    let add = |samples: Samples, (kind, digest): (String, Xxh3)| {
+        samples.with(&format!("what comes of {kind}"), digest.digest().to_le_bytes())
+    };
+    outcomes.into_iter().fold(Samples::default(), add).check("rules");
 }
 
 #[test]

@@ -29,6 +29,8 @@ mod metrics;
 mod operations;
 mod parts;
 mod payload;
+#[cfg(test)]
+mod samples;
 mod server;
 mod shedding;
 mod signing;

@@ -253,7 +253,11 @@ pub enum OpenError {
     Foreign,
     /// Another release formatted it.
     #[error(
-        "the disk has format {0}, which this program cannot read; run the release that wrote it"
+        "the disk has format {0}, which this program cannot read; {advice}",
+        advice = match .0 {
+            1 => "commit 8f6f3dc wrote it, so see docs/upgrading.md",
+            _ => "run the release that wrote it",
+        }
     )]
     OtherFormat(u32),
     /// Rot hides which keys were written, so the disk can answer for none.

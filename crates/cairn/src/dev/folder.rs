@@ -49,6 +49,10 @@ pub struct DevFolder {
 
 impl DevFolder {
     pub fn open(args: &DevArgs) -> Result<Self> {
+        // Before anything is written, so that the release which wrote the folder can still run it.
+        for entry in fs::read_dir(&args.dir).into_iter().flatten().flatten() {
+            crate::node::check_saved_map(&entry.path(), Level::LATEST)?;
+        }
         let lock = FolderLock::take(&args.dir)?;
         let path = args.dir.canonicalize()?;
         let file = path.join(MEMORY_FILE);

@@ -48,12 +48,18 @@ impl Cluster {
         cluster
     }
 
-    /// Runs `cairn dev` on the folder that is packed in `archive`, until it is whole.
-    pub fn dev_from(archive: &Path) -> Self {
-        let mut cluster = Self::empty();
+    /// The folder that is packed in `archive`, with nothing running.
+    pub fn unpacked(archive: &Path) -> Self {
+        let cluster = Self::empty();
         let mut unpack = Command::new("tar");
         unpack.arg("--no-same-owner").arg("-xzf").arg(archive).current_dir(cluster.folder());
         succeeded(unpack.output().unwrap()).unwrap();
+        cluster
+    }
+
+    /// Runs `cairn dev` on the folder that is packed in `archive`, until it is whole.
+    pub fn dev_from(archive: &Path) -> Self {
+        let mut cluster = Self::unpacked(archive);
         // Its open uploads must not count as abandoned, however old the archive gets.
         cluster.start_dev(&["--set", "cluster.upload_lifetime=20years"]);
         cluster.wait_until_whole();

@@ -9,6 +9,7 @@ mod configuration;
 mod dev;
 mod disks;
 mod etcd;
+mod first_release;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;

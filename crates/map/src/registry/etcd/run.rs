@@ -158,3 +158,14 @@ impl Etcd {
         Operation::put(self.layout.run(), encode(record))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn values_in_etcd_have_the_bytes_of_their_samples() {
+        let samples = cairn_samples::Samples::default();
+        samples.of::<Record>().of::<(super::super::layout::Record,)>().check("etcd");
+    }
+}
