@@ -135,3 +135,4 @@ Only the first three entries were measured with the present rules for safety, or
 | [Requests wait for shared rounds](waiting-clients-keep-the-cluster-down.md) | Waiting clients kept a cluster down after a power cut. Work on all nodes now runs apart from requests, at a bounded rate. |
 | [A cluster that is never restored](a-power-cut-needs-no-operator.md) | An operator can vouch beforehand, and the cluster then starts with most nodes. etcd's Raft index shows a restored snapshot. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
+| [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |

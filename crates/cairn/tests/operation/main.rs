@@ -10,6 +10,7 @@ mod dev;
 mod disks;
 mod etcd;
 mod etcd_settings;
+mod first_release;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;
