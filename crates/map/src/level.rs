@@ -152,7 +152,9 @@ impl Change {
             | Self::HandedOver { .. }
             | Self::Reinstate { .. }
             | Self::SetNeverRestored { .. }
-            | Self::RaiseLevel { .. } => Level::FIRST,
+            | Self::RaiseLevel { .. }
+            | Self::AdmitBranch { .. }
+            | Self::NoteDiverged { .. } => Level::FIRST,
             Self::Configure { setting, .. } => setting.level(),
             // It brings the level of its entry back with it.
             Self::Recall(_) => Level::FIRST,

@@ -23,6 +23,7 @@ mod recovery;
 mod runbook;
 mod secrets;
 mod signals;
+mod two_histories;
 mod upgrades;
 mod zones;
 
