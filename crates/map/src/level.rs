@@ -151,6 +151,7 @@ impl Change {
             | Self::CallNode { .. }
             | Self::HandedOver { .. }
             | Self::Reinstate { .. }
+            | Self::SetNeverRestored { .. }
             | Self::RaiseLevel { .. }
             | Self::AdmitBranch { .. }
             | Self::NoteDiverged { .. } => Level::FIRST,

@@ -186,4 +186,9 @@ mod tests {
         assert_eq!((old(0, 0, 10), old(0, 0, 0)), (Some(Replaced::Unknown { epoch: 9 }), None));
         assert_eq!(ending(entry(Attributes::default(), 10)), None);
     }
+
+    #[test]
+    fn a_claim_has_the_bytes_of_its_samples() {
+        cairn_samples::Samples::default().of::<Head>().of::<super::super::Write>().check("claim");
+    }
 }

@@ -220,4 +220,9 @@ mod tests {
             assert_eq!(read(DisputedUpload { veto }.mark(old)), veto);
         }
     }
+
+    #[test]
+    fn a_disputed_upload_has_the_bytes_of_its_samples() {
+        cairn_samples::Samples::default().of::<DisputedUpload>().check("upload");
+    }
 }
