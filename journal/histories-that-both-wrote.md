@@ -32,6 +32,7 @@ That disk has *diverged*. It stays closed, hands over nothing, and the partition
 While the vows hold, a partition is written in one history at most, so no disk diverges.
 
 A disk that misses the roll call cannot be compared with what has been written since. It diverges if it has writes that follow an opening or a leap which no admitted disk knows of.
+Another rebuild then compares it exactly, and admits it if the others have not written.
 
 ## Wrong guesses
 
@@ -41,7 +42,8 @@ A disk that misses the roll call cannot be compared with what has been written s
 - **That a rebuilt map needs no older digests.** A second rebuild then took both sides for its own past, and merged them. The scene in which the operator changes sides found that.
 - **That 4,096 notes are nothing.** They filled the simulator's disks of 1.5 MB. Small disks now keep fewer.
 - **That a diverged drive could stay open for a second try.** On real processes `check-disk` then found it in use.
-- **That a diverged disk should make any `rebuild-registry` go through.** A scene that repeated the command rebuilt without end. Now only `--without` does.
+- **That a diverged disk should make any `rebuild-registry` go through.** A scene that repeated the command rebuilt without end. Now only `--without` does, or a disk that was merely late.
+- **That a disk which misses the roll call may be merged, as the rebuilt history sorts above it.** That history may be the earlier one, restored once more.
 
 ## What stays
 
@@ -58,3 +60,8 @@ That is one of the [known limits](bugs/machines-turned-back-with-their-memory.md
 - Up to 8,192 such records on each disk, written at once when it first opens under this release.
 - After a rebuild each disk opens again, and goes through its index once more before it serves.
 - The map keeps 4,096 openings. After a rebuild it also keeps a timeline, and one epoch for each partition.
+
+With three real nodes and one object, the disk was reported as diverged 0.2 s after `rebuild-registry`. The pass over the index has not been timed on a large disk.
+
+No disk diverged in any random run: about 14,000 of `cluster`, 1,500 of `forks`, 1,000 of `restores` and 2,000 of `swarm`, on successive versions of the change.
+So those show that innocent runs are spared, and only the scenes in `two_histories.rs` show that guilty ones are caught.
