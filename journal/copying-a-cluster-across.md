@@ -16,6 +16,7 @@ A copy over S3, while the old cluster runs, needs nothing in Cairn.
 Later versions of rclone were not tried. The script uses only boto3. It checks each copy by comparing what both clusters say of it, where the ETag stands for the bytes: the new cluster computes that from what it received.
 
 **What failed on the way.** Cairn returns metadata that is not ASCII in Base64, which is a third longer, so sending it back broke the limit of 2 KiB. The script now decodes it, but only in that case, since signing text that is not ASCII is where clients differ.
+Later, Cairn began to give a CRC64NVME to a put that brings no checksum. The script then called those copies wrong, and the test caught it. It now allows that one difference.
 
 **Replacing needs `--mirror`.** A run after clients have moved would otherwise undo their writes, and so would one with its two arguments swapped.
 

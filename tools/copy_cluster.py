@@ -13,7 +13,7 @@ import tempfile
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from shutil import copyfileobj
@@ -55,7 +55,7 @@ def connect(manifest: Path, threads: int) -> Client:
         aws_secret_access_key=cluster["secret_key"],
         region_name=cluster["region"],
         verify=cluster.get("authority_file"),
-        # An object that has no checksum must not gain one.
+        # An object that has no checksum must not gain boto3's choice.
         config=Config(max_pool_connections=threads, request_checksum_calculation="when_required", retries={"mode": "standard"}),
     )
 
@@ -92,6 +92,13 @@ def describe(s3: Client, at: dict[str, str]) -> Description | None:
         checksum={name: value for name, value in head.items() if name.startswith("Checksum")},
         tags={tag["Key"]: tag["Value"] for tag in s3.get_object_tagging(**at)["TagSet"]},
     )
+
+
+def is_copy_of(copy: Description | None, original: Description | None) -> bool:
+    if copy and original and not original.checksum and "ChecksumCRC64NVME" in copy.checksum:
+        # Cairn gives this checksum to a put that brings none.
+        copy = replace(copy, checksum={})
+    return copy == original
 
 
 def within_limit(headers: dict[str, str]) -> dict[str, str]:
@@ -134,7 +141,7 @@ def transfer(old: Client, new: Client, at: dict[str, str], original: Description
 
 def copy_object(old: Client, new: Client, at: dict[str, str], mirror: bool) -> str:
     original, copy = describe(old, at), describe(new, at)
-    if original == copy:
+    if is_copy_of(copy, original):
         return "unchanged"
     if copy and not mirror:
         raise CopyError("the new cluster has another object of this name; --mirror would replace or delete it")
@@ -142,7 +149,7 @@ def copy_object(old: Client, new: Client, at: dict[str, str], mirror: bool) -> s
         new.delete_object(**at)
         return "deleted"
     transfer(old, new, at, original)
-    if (copy := describe(new, at)) != original:
+    if not is_copy_of(copy := describe(new, at), original):
         raise CopyError(f"{original} was copied as {copy}")
     return "copied"
 

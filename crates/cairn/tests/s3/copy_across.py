@@ -9,8 +9,9 @@ import sys
 import unittest
 from pathlib import Path
 
+from awscrt.checksums import crc64nvme
 from botocore.config import Config
-from support import MIB, client
+from support import MIB, b64, client
 
 REPOSITORY = Path(__file__).parents[4]
 OLD = Path(os.environ["CAIRN_OLD_CLUSTER"])
@@ -41,8 +42,12 @@ def contents(s3):
                 answer = s3.get_object(Bucket=bucket, Key=key, ChecksumMode="ENABLED")
                 headers = answer["ResponseMetadata"]["HTTPHeaders"]
                 stored = ("content-", "cache-control", "expires", "etag", "x-amz-meta-", "x-amz-checksum-")
+                body = answer["Body"].read()
+                if "x-amz-checksum-type" not in headers and "-" not in answer["ETag"]:
+                    # What a copy gains, as the old build gave no checksum unasked.
+                    headers |= {"x-amz-checksum-type": "FULL_OBJECT", "x-amz-checksum-crc64nvme": b64(crc64nvme(body).to_bytes(8))}
                 found[bucket, key] = (
-                    hash(answer["Body"].read()),
+                    hash(body),
                     {name: text for name, text in headers.items() if name.startswith(stored)},
                     sorted((tag["Key"], tag["Value"]) for tag in s3.get_object_tagging(Bucket=bucket, Key=key)["TagSet"]),
                 )
