@@ -32,8 +32,8 @@ impl Checksum {
         // Taking the map apart makes a field that is missing here an error. New ones go last.
         macro_rules! add_fields {
             ($($field:ident: $how:ident,)*) => {
-                // The trail is the log's own digests, and the other two are not stored.
-                let Map { trail: _, omitted: _, rules: _, $($field,)* } = before;
+                // The first two have the log's own digests, and the other two are not stored.
+                let Map { trail: _, openings: _, omitted: _, rules: _, $($field,)* } = before;
                 $(sum.$how($field, &after.$field);)*
             };
         }
@@ -72,6 +72,8 @@ impl Checksum {
             leaps: value,
             acceptances: table,
             is_never_restored: value,
+            rebuild_skips: value,
+            branches: table,
         }
         Self(sum.total.to_le_bytes())
     }

@@ -224,4 +224,10 @@ mod tests {
             (3, vec![RunId(5)], None)
         );
     }
+
+    #[test]
+    fn values_in_etcd_have_the_bytes_of_their_samples() {
+        let samples = cairn_samples::Samples::default();
+        samples.of::<Record>().of::<(super::super::layout::Record,)>().check("etcd");
+    }
 }
