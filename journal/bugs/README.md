@@ -106,6 +106,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A download that is resumed with a date in `If-Range` is a mix of two objects](if-range-with-a-date-mixes-two-objects.md) | fixed |
 | [Some unusual requests are neither honoured nor rightly refused](unusual-requests-are-half-honoured.md) | fixed |
 | [A repeated completion succeeds though its checksums are false](a-repeated-completion-has-unchecked-claims.md) | fixed |
+| [A large put fails if its members all move before the commit](a-streamed-body-is-left-behind.md) | fixed |
 | [A conditional write or a change of tags that got 507 is carried out minutes later](a-claim-outlives-its-507.md) | fixed |
 | [A misspelled part is left out of its object, and three more unusual requests](elements-under-the-root-are-skipped.md) | fixed |
 | [A node that is cut off says that a removed bucket exists, and that a public one is private](a-cut-off-node-speaks-for-a-bucket.md) | fixed |
