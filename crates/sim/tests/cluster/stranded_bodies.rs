@@ -125,9 +125,20 @@ fn a_former_member_gives_the_body_back_if_the_one_that_stayed_has_lost_it() {
 #[test]
 fn a_later_put_is_not_undone_by_a_body_that_is_streamed_again() {
     holds_with(patient, async |stage| {
-        let put = stage.client(WRITER).hanging_up_after(ms(60_000)).put(KEY, SIZE_BYTES);
-        let overtake = async || _ = stage.client(READER).put(KEY, 100).await.expect("all are well");
-        move_during(&stage, "Commit", [A, B, C], put, overtake).await?.expect("all are well");
+        let recall = stage.hold(WRITER, [A, B, C], "Recall");
+        let put = stage.client(WRITER).put(KEY, SIZE_BYTES);
+        let overtake = async {
+            stage.until_caught(&recall, 1).await?;
+            stage.client(READER).put(KEY, 100).await.expect("all are well");
+            let later = stage.client(READER).get(KEY).await.expect("all are well");
+            recall.release();
+            Ok::<_, Violation>(later)
+        };
+        let first = move_during(&stage, "Commit", [A, B, C], put, async || ());
+        let (first, later) = futures::join!(first, overtake);
+        first?.expect("all are well");
+        assert_eq!(trace::counted(RESTREAMED), 1);
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(later?));
         stage.probe().await;
         Ok(())
     });
