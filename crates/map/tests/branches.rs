@@ -50,6 +50,16 @@ impl History {
         self.follow(&Change::encode(&[Change::OpenDisk { disk, path, stamp, closed: None }]))
     }
 
+    /// Goes on from this copy, with one disk of each of `disks`.
+    fn rebuilt(self, disks: &[&Self]) -> Self {
+        let map = self.1.rebuilt(Epoch(0)).with_roll_call(&[], &[]);
+        let rebuilt = Self(Position::founding(8, map.epoch()), map);
+        disks.iter().fold(rebuilt, |it, disk| {
+            let (rebuilt_at, branch) = (it.1.rebuilt_at(), disk.branch(&it.1, 0));
+            it.follow(&Change::encode(&[Change::AdmitBranch { rebuilt_at, branch }]))
+        })
+    }
+
     fn timeline(&self) -> Timeline {
         self.1.timeline(Epoch(0), self.1.epoch())
     }
@@ -104,6 +114,36 @@ fn a_copy_that_was_itself_rebuilt_still_tells_the_histories_before_that_apart() 
     let map = long.1.rebuilt(Epoch(0));
     let copy = History(Position::founding(8, map.epoch()), map).steps(5);
     assert_eq!(admitted(&copy, [(&short, 0), (&long, 0)]), [true, false]);
+}
+
+/// The first copy lags, and one disk shows how far its history went. Another is away meanwhile.
+#[test]
+fn a_disk_of_a_history_that_an_earlier_rebuild_admitted_is_admitted_by_later_ones() {
+    let copy = History::new();
+    let (away, other) = (copy.clone().open(2).steps(3), copy.part(1).steps(3));
+    let mut now = copy.rebuilt(&[&away.clone().steps(1)]);
+    for _ in 0..3 {
+        // This disk took its timeline from the map, and has gone a little further than the copy.
+        now = now.clone().rebuilt(&[&now.steps(2)]);
+        let map = || now.1.rebuilt(Epoch(0)).with_roll_call(&[], &[]);
+        assert_eq!(admitted_by(map(), [(&now, 0), (&away, 0)]), [true; 2]);
+        assert_eq!(admitted_by(map(), [(&now, 0), (&other, 0)]), [true, false]);
+    }
+}
+
+/// The rebuilt history has writes of both, so neither is simply its past.
+#[test]
+fn that_does_not_go_for_two_histories_that_it_admitted_side_by_side() {
+    let copy = History::new();
+    let (one, other) = (copy.part(1).steps(3), copy.part(2).steps(3));
+    let mut map = copy.1.rebuilt(Epoch(0)).with_roll_call(&[], &[]);
+    for (history, partition) in [(&one, 0), (&other, 1)] {
+        let (rebuilt_at, branch) = (map.rebuilt_at(), history.branch(&map, partition));
+        map.apply(&[Change::AdmitBranch { rebuilt_at, branch }]).unwrap();
+    }
+    let now = History(Position::founding(8, map.epoch()), map).steps(5);
+    let map = now.1.rebuilt(Epoch(0)).with_roll_call(&[], &[]);
+    assert_eq!(admitted_by(map, [(&now, 1), (&one, 1)]), [true, false]);
 }
 
 #[test]
@@ -171,3 +211,40 @@ fn a_diverged_disk_casts_its_doubt_once_and_only_in_its_own_partitions() {
     assert!(!map.troubles().iter().any(|it| matches!(it, Trouble::Diverged { .. })));
     assert_eq!(map.rebuilt(Epoch(0)).apply(&note), Err(Refusal::AlreadySo));
 }
+
+#[test]
+fn tmp_cost() {
+    let mut copy = History::new();
+    for _ in 0..4200 { copy = copy.open(1).steps(8); }
+    let node = |id: u32| {
+        let (name, zone, address) = (id.to_string(), String::new(), String::new());
+        let disk = Change::AddDisk { node: NodeId(id), path: name.clone(), capacity_bytes: 1 };
+        [Change::PutNode { name, zone, address }, disk]
+    };
+    let place = Change::Place { seats: vec![[1, 2, 3].map(DiskId); 1<<16] };
+    let changes = Vec::from_iter([1, 2, 3].into_iter().flat_map(node).chain([place]));
+    let empty = History(Position::founding(7, Epoch(1)), Map::new(ClusterId(1), (2, 3)));
+    let mut copy2 = empty.follow(&Change::encode(&changes)).follow(&registry::leap(1<<40));
+    copy2.1 = copy2.1; let _ = copy;
+    let mut copy = copy2;
+    for _ in 0..4200 { copy = copy.open(1).steps(8); }
+    let before = copy.1.encode().len();
+    let mut map = copy.1.rebuilt(Epoch(1<<42)).with_roll_call(&[], &[]);
+    let timeline = copy.timeline();
+    let (mut most, mut total, mut spent, mut made) = (0, 0, std::time::Duration::ZERO, 0);
+    for disk in 0..1800u32 {
+        let written = (0..110).map(|i| (PartitionId((disk/3*110+i) % 65536), Epoch(copy.1.epoch().0 - 3 + u64::from(disk%3)))).collect();
+        let change = [Change::AdmitBranch { rebuilt_at: map.rebuilt_at(), branch: map.branch(timeline.clone(), &written) }];
+        let size = Change::encode(&change).len();
+        most = most.max(size); total += size;
+        let t = cpu();
+        let old = map.clone();
+        made += u32::from(map.apply(&change).is_ok());
+        drop(old);
+        spent += cpu() - t;
+    }
+    let all = (0..65536).map(|i| (PartitionId(i), copy.1.epoch())).collect();
+    let big = Change::encode(&[Change::AdmitBranch { rebuilt_at: map.rebuilt_at(), branch: map.branch(timeline, &all) }]).len();
+    println!("COST most {most} total {total} cpu {spent:?} made {made} map {before} -> {} one disk with all {big}", map.encode().len());
+}
+fn cpu() -> std::time::Duration { std::time::Duration::from_nanos(std::fs::read_to_string("/proc/thread-self/schedstat").unwrap().split(' ').next().unwrap().parse().unwrap()) }

@@ -14,7 +14,7 @@ use cairn_store::Version;
 use crate::clocks::set_clock;
 use crate::old_copies::delete_without_trace;
 use crate::registry_runs::{
-    Backup, FOUNDERS, cut_all_power, expect_service, serves, start, troubles, value,
+    Backup, FOUNDERS, cut_all_power, expect_service, replace_unaware_members, serves, start, troubles, value,
 };
 use crate::stage::*;
 
@@ -122,7 +122,7 @@ async fn put_much_later(stage: &Stage) -> Played {
 }
 
 /// As soon as the cluster takes it.
-async fn put_at_once(stage: &Stage) -> Result<Value, Violation> {
+pub async fn put_at_once(stage: &Stage) -> Result<Value, Violation> {
     let acknowledged = Cell::new(None);
     until_nothing(async || {
         let outcome = stage.client(WRITER).put(KEY, 300).await;
@@ -471,6 +471,44 @@ fn a_put_that_changed_no_map_undoes_no_later_conditional_one() {
             }
         });
     }
+}
+
+/// The lost history changed the map, but no disk opened in it, so A is admitted though it is late.
+#[test]
+fn a_late_disk_that_only_went_further_than_the_copy_undoes_no_conditional_put() {
+    holds_uncached(async |stage| {
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+        stage.raise_the_floor().await?;
+        stage.put().await?;
+        backup.restore(&stage);
+        go_on_without_a(&stage, Word::Rebuild).await?;
+        sleep(ms(3000)).await;
+        let later = stage.client(WRITER).put_if(KEY, 300, Condition::Is(old.id)).await;
+        stage.machine(A).start();
+        expect_to_stay(&stage, later.expect("B and C flush it")).await
+    });
+}
+
+/// The members and the registry go back with their memory, to before the members were replaced. Their
+/// put changes no map, so it looks as if it had been taken just before that moment.
+#[test]
+#[should_panic(expected = "all say: the cluster went back on a later put")]
+fn known_issue_a_put_is_undone_if_its_members_and_the_registry_went_back_with_their_memory() {
+    holds_uncached(async |stage| {
+        let (apart, others, with_memory) = replace_unaware_members(&stage).await?;
+        put_at_once(&stage).await?;
+        let away = Vec::from_iter(stage.machines().into_iter().filter(|it| others.contains(&it.id)));
+        away.iter().for_each(|machine| machine.crash(Crash::Power));
+        stage.registry.turn_back(with_memory);
+        drop(apart);
+        let later = stage.client(READER).put(KEY, 300).await.expect("its members flush it");
+        away.iter().for_each(|machine| machine.start());
+        rebuild(&stage, REBUILD).await?;
+        match stage.client(READER).hanging_up_after(ms(2000)).get(KEY).await {
+            Ok(found) if found != Some(later) => Err(undone()),
+            _ => Ok(()),
+        }
+    });
 }
 
 /// A has no digest left of the epochs that B and C have used again.
