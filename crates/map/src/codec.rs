@@ -192,4 +192,15 @@ mod tests {
             .with("a leap", registry::leap(7))
             .check("map");
     }
+
+    #[test]
+    fn the_level_is_read_even_of_a_format_that_is_unknown() {
+        let map = Map::new(ClusterId(7), (2, 3)).starting_at(Level(9));
+        let of_a_later_release = |bytes: Bytes| [&[42], &bytes[1..], b"and more"].concat();
+        let header = SnapshotHeader::of(&of_a_later_release(map.encode())).unwrap();
+        assert_eq!((header.level(), header.cluster), (Level(9), ClusterId(7)));
+        let delta = of_a_later_release(map.delta(Checksum::of(&map), &[]).unwrap());
+        assert_eq!(DeltaHeader::of(&delta).map(|it| it.level), Some(Level(9)));
+        assert_eq!(DeltaHeader::of(&registry::leap(7)), None);
+    }
 }
