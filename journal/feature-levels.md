@@ -27,6 +27,12 @@ A raise is ratified like any change of shape, and features wait for that. It is 
 which stops every node's changes until a rebuild. So one node that went back would have harmed the cluster. The level now stands at the start of each snapshot and delta, where any build can read it, and the node exits first.
 
 The test on real processes uses one build, held to level 1 by `cluster.max_level`, unless it is given a second one. By itself it shows the mechanism, and not that two builds agree.
+It also passed once with a second program as the old release, built from the same commit with `Level::LATEST` set to 1. No older release has the mechanism.
+
+895 random upgrades under the usual faults broke no promise. Five faults were then planted together: no exit at an unknown level, no check of the checksum, no level in the catalog, no wait for ratification and no check of the nodes.
+All six scenes and the random runs failed. One node that went back, and did not exit, was enough to fail a put.
+
+The level's entry in the catalog shifted the timing of every run. That uncovered an older fault: a streamed put failed if all three members moved before its commit.
 
 ## Checking the result
 
@@ -56,6 +62,6 @@ The simulator covers one odd follower, and a delta that nobody can follow. It do
 
 Samples that are written by hand cost a line for each variant, and miss the variants of nested enums. `serde-reflection` was not tried: it keys types by their bare names, and Cairn has two each of `Refusal`, `Answer` and `Call`.
 So a small deserializer makes up a value for every variant of every enum that it meets. Bytes alone do not show two fields of one type changing places, so each line also has the fields' names.
-Layouts that are not serde's have samples only where a test names them. The net crate's frames and the disks' local notes have none.
+Layouts that are not serde's have samples only where a test names them. The net crate's frames have a test of their own.
 
 Rules are sampled too: the 341 steps are applied under the present rules, and a digest of the results is recorded for each kind of change.
