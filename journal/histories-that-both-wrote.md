@@ -29,7 +29,7 @@ Two histories can meet only under a rebuilt map. So every disk opens again after
 A settled floor stands in for the tombstones under it. The map refuses a disk that has a write from after the parting in a partition where the other side has one too (`map/src/branches.rs`).
 That disk has *diverged*. It stays closed, hands over nothing, and the partitions that it has keys of are put in doubt. Nothing else happens until an operator declares it lost, so the choice of sides can still be reversed.
 
-While the vows hold, a partition is written in one history at most, so no disk diverges.
+While the vows hold, a partition is written in one history at most, so no disk diverges. [An independent check](attacking-histories.md) found exceptions.
 
 A disk that misses the roll call cannot be compared with what has been written since. It diverges if it has writes that follow an opening or a leap which no admitted disk knows of.
 Another rebuild then compares it exactly, and admits it if the others have not written.

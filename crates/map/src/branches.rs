@@ -59,6 +59,11 @@ impl Branches {
         if let Some(earlier) = copy.branches.admitted.front() {
             timeline.digests.extend(earlier.timeline.digests.clone());
             timeline.forget_the_oldest();
+            // If that rebuild admitted one history only, this is the same, as far as its disks went.
+            if copy.branches.admitted.len() == 1 {
+                let last_skip = Epoch(earlier.timeline.last.0 + 1)..copy.rebuilt_at;
+                timeline.narrow_skips(&[&earlier.timeline.skips[..], &[last_skip]].concat());
+            }
         }
         let own = Branch { timeline, written: OrdMap::new() };
         Self {
@@ -140,6 +145,8 @@ impl Map {
         } else if shared < nearest.timeline.last {
             admitted.push_back(branch);
             return Ok(());
+        } else {
+            branch.timeline.narrow_skips(&nearest.timeline.skips);
         }
         let mut written = nearest.written.clone();
         // The disk may be of a history that an earlier rebuild has merged with this one.

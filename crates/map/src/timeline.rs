@@ -115,6 +115,21 @@ impl Timeline {
         self.forget_the_oldest();
     }
 
+    /// Takes the word of `other` on where each skip began, if it shows that this history went further.
+    ///
+    /// A map has a rebuild skip all that follows its copy, which may have lagged behind the disks. That
+    /// stands once the digests are gone, as nothing else would then tell other histories from this one.
+    pub(crate) fn narrow_skips(&mut self, other: &[Range<Epoch>]) {
+        let oldest = self.digests.get_min().map(|&(first, _)| first);
+        let narrow = |skip: &Range<Epoch>| {
+            let inside = other.iter().filter(|it| skip.start <= it.start && it.end <= skip.end);
+            let is_known = oldest.is_some_and(|it| it <= skip.start)
+                && inside.clone().any(|it| it.end == skip.end);
+            if is_known { inside.cloned().collect() } else { vec![skip.clone()] }
+        };
+        self.skips = self.skips.iter().flat_map(narrow).collect();
+    }
+
     pub(crate) fn forget_the_oldest(&mut self) {
         let surplus = |count: usize| count.saturating_sub(Self::MAX_NOTES as usize);
         self.digests = self.digests.clone().into_iter().skip(surplus(self.digests.len())).collect();

@@ -108,6 +108,18 @@ fn of_two_histories_that_wrote_to_one_partition_the_second_is_refused_whichever_
 }
 
 #[test]
+fn a_third_history_is_compared_with_both_of_the_others() {
+    let backup = History::new();
+    let [one, two, three] = [1, 2, 3].map(|disk| backup.part(disk).steps(disk as usize));
+    for copy in [&backup, &one, &two, &three] {
+        for partition in [0, 1, 2] {
+            let disks = [(&one, 0), (&two, 1), (&three, partition)];
+            assert_eq!(admitted(copy, disks), [true, true, partition == 2]);
+        }
+    }
+}
+
+#[test]
 fn a_copy_that_was_itself_rebuilt_still_tells_the_histories_before_that_apart() {
     let backup = History::new();
     let (long, short) = (backup.part(1).steps(100), backup.part(2));
@@ -129,6 +141,17 @@ fn a_disk_of_a_history_that_an_earlier_rebuild_admitted_is_admitted_by_later_one
         assert_eq!(admitted_by(map(), [(&now, 0), (&away, 0)]), [true; 2]);
         assert_eq!(admitted_by(map(), [(&now, 0), (&other, 0)]), [true, false]);
     }
+}
+
+/// It has a write of an epoch that no disk which the first rebuild admitted had reached.
+#[test]
+#[should_panic(expected = "it has diverged")]
+fn known_issue_a_disk_that_went_furthest_and_missed_two_rebuilds_diverges() {
+    let copy = History::new();
+    let (admitted, away) = (copy.clone().steps(2), copy.clone().steps(3));
+    let now = copy.rebuilt(&[&admitted]);
+    let map = now.1.rebuilt(Epoch(0)).with_roll_call(&[], &[]);
+    assert_eq!(admitted_by(map, [(&now, 0), (&away, 0)]), [true; 2], "it has diverged");
 }
 
 /// The rebuilt history has writes of both, so neither is simply its past.
@@ -211,40 +234,3 @@ fn a_diverged_disk_casts_its_doubt_once_and_only_in_its_own_partitions() {
     assert!(!map.troubles().iter().any(|it| matches!(it, Trouble::Diverged { .. })));
     assert_eq!(map.rebuilt(Epoch(0)).apply(&note), Err(Refusal::AlreadySo));
 }
-
-#[test]
-fn tmp_cost() {
-    let mut copy = History::new();
-    for _ in 0..4200 { copy = copy.open(1).steps(8); }
-    let node = |id: u32| {
-        let (name, zone, address) = (id.to_string(), String::new(), String::new());
-        let disk = Change::AddDisk { node: NodeId(id), path: name.clone(), capacity_bytes: 1 };
-        [Change::PutNode { name, zone, address }, disk]
-    };
-    let place = Change::Place { seats: vec![[1, 2, 3].map(DiskId); 1<<16] };
-    let changes = Vec::from_iter([1, 2, 3].into_iter().flat_map(node).chain([place]));
-    let empty = History(Position::founding(7, Epoch(1)), Map::new(ClusterId(1), (2, 3)));
-    let mut copy2 = empty.follow(&Change::encode(&changes)).follow(&registry::leap(1<<40));
-    copy2.1 = copy2.1; let _ = copy;
-    let mut copy = copy2;
-    for _ in 0..4200 { copy = copy.open(1).steps(8); }
-    let before = copy.1.encode().len();
-    let mut map = copy.1.rebuilt(Epoch(1<<42)).with_roll_call(&[], &[]);
-    let timeline = copy.timeline();
-    let (mut most, mut total, mut spent, mut made) = (0, 0, std::time::Duration::ZERO, 0);
-    for disk in 0..1800u32 {
-        let written = (0..110).map(|i| (PartitionId((disk/3*110+i) % 65536), Epoch(copy.1.epoch().0 - 3 + u64::from(disk%3)))).collect();
-        let change = [Change::AdmitBranch { rebuilt_at: map.rebuilt_at(), branch: map.branch(timeline.clone(), &written) }];
-        let size = Change::encode(&change).len();
-        most = most.max(size); total += size;
-        let t = cpu();
-        let old = map.clone();
-        made += u32::from(map.apply(&change).is_ok());
-        drop(old);
-        spent += cpu() - t;
-    }
-    let all = (0..65536).map(|i| (PartitionId(i), copy.1.epoch())).collect();
-    let big = Change::encode(&[Change::AdmitBranch { rebuilt_at: map.rebuilt_at(), branch: map.branch(timeline, &all) }]).len();
-    println!("COST most {most} total {total} cpu {spent:?} made {made} map {before} -> {} one disk with all {big}", map.encode().len());
-}
-fn cpu() -> std::time::Duration { std::time::Duration::from_nanos(std::fs::read_to_string("/proc/thread-self/schedstat").unwrap().split(' ').next().unwrap().parse().unwrap()) }

@@ -41,12 +41,15 @@ impl Handler<'_> {
 
 impl Replica {
     /// Frees the body that a recall has left, if it was cut short.
-    pub(super) fn clear_scratch(&self) {
-        if let Ok(_turn) = self.scratch.try_lock()
-            && let Some(Some(left)) = self.store.peek(&scratch_key())
-        {
-            // It is carried out whether or not it is awaited.
-            drop(self.store.forget(scratch_key(), left.version));
-        }
+    pub(super) async fn clear_scratch(&self) -> Option<()> {
+        let (store, _turn) = (&self.store, self.scratch.try_lock().ok()?);
+        let left = match store.peek(&scratch_key()) {
+            Some(known) => known,
+            // After a restart, its leaf may not be in memory.
+            None => store.stat(scratch_key()).await.ok()?,
+        };
+        // It is carried out whether or not it is awaited.
+        drop(store.forget(scratch_key(), left?.version));
+        Some(())
     }
 }

@@ -133,7 +133,7 @@ fn a_former_member_keeps_its_tombstones_while_only_new_members_answer() {
 }
 
 /// Flips the same bit in both copies of a leaf of A's index that has names with `mark`, and not the key.
-fn rot_a_leaf_at_a(stage: &Stage, mark: &str) {
+pub fn rot_a_leaf_at_a(stage: &Stage, mark: &str) {
     let (drive, geometry) = (stage.machine(A).drives()[0].clone(), stage.layout.geometry);
     let bytes = drive.disk().peek(0, geometry.disk_bytes as usize);
     let before = stage.snapshot(A);

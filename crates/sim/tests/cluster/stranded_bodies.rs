@@ -7,8 +7,9 @@ use cairn_map::NodeId;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
-use cairn_sim::cluster::{Crash, Layout, WINDOW_BYTES, ms, until, until_nothing};
+use cairn_sim::cluster::{Crash, Layout, WINDOW_BYTES, ms, until};
 use cairn_store::{Block, Header, Version};
+use futures::future::try_join_all;
 
 use crate::stage::*;
 
@@ -146,7 +147,21 @@ fn a_later_put_is_not_undone_by_a_body_that_is_streamed_again() {
 
 #[test]
 fn a_body_that_a_crash_leaves_under_the_local_key_is_freed() {
-    holds(async |stage| {
+    leave_a_body_behind(0);
+}
+
+#[test]
+fn so_is_one_whose_entry_is_in_a_leaf_that_nothing_else_reads() {
+    leave_a_body_behind(40);
+}
+
+/// So many entries are written after it, on either side of its key.
+fn leave_a_body_behind(neighbours: usize) {
+    let with_small_leaves = |layout: &mut Layout| {
+        (layout.store.leaf_bytes, layout.store.memtable_bytes) = (256, 500);
+        layout.store.index_cache_bytes = 0;
+    };
+    holds_with(with_small_leaves, async move |stage| {
         let (machine, key) = (stage.machine(A), key::local(b"recalled"));
         let store = || machine.replicas().remove(0).store.clone();
         let (version, attributes, metadata) =
@@ -155,15 +170,21 @@ fn a_body_that_a_crash_leaves_under_the_local_key_is_freed() {
             (Header { key: key.clone(), version, attributes, metadata }, store());
         let put = move |_| handle.put(header, vec![Block::new(vec![7; 100].into())]);
         machine.perform(put).await.expect("it runs").expect("its disk is well");
+        let handle = store();
+        let names = (0..neighbours).map(|nth| format!("recalle{}{nth}", ["c", "e"][nth % 2]));
+        let keys = Vec::from_iter(names.map(|it| key::local(it.as_bytes())));
+        let pad = move |_| try_join_all(keys.into_iter().map(|it| handle.delete(it, version)));
+        machine.perform(pad).await.expect("it runs").expect("its disk is well");
         machine.crash(Crash::Power);
         sleep(ms(10)).await;
         machine.start();
         until("it serves", || !machine.replicas().is_empty()).await?;
-        until_nothing(async || {
-            let (store, key) = (store(), key.clone());
-            let left = machine.perform(move |_| store.stat(key)).await;
-            (left != Some(Ok(None))).then(|| "the body stays".into())
-        })
-        .await
+        // It is looked for only once, as that brings its leaf into memory.
+        sleep(stage.layout.config.lease).await;
+        let store = store();
+        match machine.perform(move |_| store.stat(key)).await {
+            Some(Ok(None)) => Ok(()),
+            _ => Err(Violation("the body stays".into())),
+        }
     });
 }

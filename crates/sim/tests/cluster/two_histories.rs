@@ -1,6 +1,7 @@
 //! A cluster goes on from a backup, and then a disk of the history that it has lost returns.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use cairn_bench::history::Condition;
 use cairn_cluster::{Error, Operation, OperationError, key};
@@ -8,14 +9,17 @@ use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Value, ms, until, until_nothing};
+use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::{Crash, Layout, Value, ms, until, until_nothing};
 use cairn_store::Version;
 
 use crate::clocks::set_clock;
 use crate::old_copies::delete_without_trace;
 use crate::registry_runs::{
-    Backup, FOUNDERS, cut_all_power, expect_service, replace_unaware_members, serves, start, troubles, value,
+    Backup, FOUNDERS, cut_all_power, expect_service, replace_unaware_members, serves, start,
+    troubles, value,
 };
+use crate::remains::rot_a_leaf_at_a;
 use crate::stage::*;
 
 const E: NodeId = NodeId(7);
@@ -497,7 +501,8 @@ fn known_issue_a_put_is_undone_if_its_members_and_the_registry_went_back_with_th
     holds_uncached(async |stage| {
         let (apart, others, with_memory) = replace_unaware_members(&stage).await?;
         put_at_once(&stage).await?;
-        let away = Vec::from_iter(stage.machines().into_iter().filter(|it| others.contains(&it.id)));
+        let away =
+            Vec::from_iter(stage.machines().into_iter().filter(|it| others.contains(&it.id)));
         away.iter().for_each(|machine| machine.crash(Crash::Power));
         stage.registry.turn_back(with_memory);
         drop(apart);
@@ -688,6 +693,93 @@ fn disks_of_an_earlier_release_are_admitted_and_keep_a_timeline_from_their_first
     }
 }
 
+#[test]
+#[should_panic(expected = "all say: the cluster went back on a later put")]
+fn known_issue_a_lost_history_undoes_a_put_if_its_disk_has_not_opened_since_the_upgrade() {
+    holds_uncached(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        stage.registry.restore(State::default());
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        put_much_later(&stage).await?;
+        forget_timeline(&stage, A).await;
+        backup.restore(&stage);
+        go_on_without_a(&stage, Word::DeclareLost).await?;
+        expect_to_outlast_the_return(&stage, A, put_at_once(&stage).await?).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: the cluster went back on a later put")]
+fn known_issue_a_lost_history_undoes_a_put_if_both_copies_of_its_disks_stamp_have_rotted() {
+    let with_small_leaves = |layout: &mut Layout| {
+        (layout.store.leaf_bytes, layout.store.memtable_bytes) = (256, 500);
+        layout.config.cache_bytes = 0;
+    };
+    holds_with(with_small_leaves, async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        stage.registry.restore(State::default());
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        put_much_later(&stage).await?;
+        // These push the stamp out of the log, and into a leaf.
+        for nth in 0..40 {
+            stage.client(WRITER).put(&format!("b{nth:02}"), 10).await.expect("all are well");
+        }
+        stage.machine(A).crash(Crash::Power);
+        rot_a_leaf_at_a(&stage, "stamp");
+        backup.restore(&stage);
+        go_on_without_a(&stage, Word::DeclareLost).await?;
+        let later = put_at_once(&stage).await?;
+        stage.machine(A).start();
+        stage.registry.restore(State::default());
+        rebuild(&stage, REBUILD).await?;
+        expect_to_stay(&stage, later).await
+    });
+}
+
+/// A is lost, and in the middle of handing over, when it is suspended and the others go back.
+#[test]
+fn a_hand_over_that_began_in_the_lost_history_does_not_go_on_under_the_rebuilt_map() {
+    let reads_its_index = |layout: &mut Layout| {
+        (layout.store.memtable_bytes, layout.store.index_cache_bytes) = (500, 0);
+        layout.config.cache_bytes = 0;
+    };
+    holds_with(reads_its_index, async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        put_much_later(&stage).await?;
+        let life = stage.machine(A).life().expect("it runs");
+        let pause = async {
+            while trace::counted("hand-over-begun") == 0 {
+                sleep(Duration::from_micros(10)).await;
+            }
+            life.process.pause();
+        };
+        let declare = stage.order(Operation::DeclareLost(vec![stage.disk(A).id]));
+        futures::join!(declare, pause).0?;
+
+        let with_memory = backup.registry.clone();
+        backup.restore_only(&stage, &[B, C, WRITER, READER]);
+        stage.registry.turn_back(with_memory);
+        start(&stage, [B, C, WRITER, READER]);
+        let later = put_at_once(&stage).await?;
+        stage.registry.restore(State::default());
+        go_on_without_a(&stage, Word::Rebuild).await?;
+        sleep(ms(3000)).await;
+        let look_ups = stage.hold(A, [B, C], "LookUp");
+        life.process.resume();
+        let (host, rebuilt_at) = (stage.machine(A).host(), stage.map().rebuilt_at());
+        let node = host.expect("it runs").node().clone();
+        until("A follows", || node.map().rebuilt_at() == rebuilt_at).await?;
+        look_ups.release();
+        sleep(ms(10_000)).await;
+        expect_to_stay(&stage, later).await?;
+        expect_divergence(&stage, &[A]).await?;
+        give_up_the_diverged(&stage).await?;
+        expect_service(&stage, later).await
+    });
+}
+
 /// Every node that the restored cluster knows of is heard, so no operator is asked.
 #[test]
 fn a_node_that_joined_after_the_backup_undoes_no_later_put() {
@@ -750,8 +842,19 @@ fn a_floor_that_has_leapt_over_a_put_does_not_erase_it() {
         go_on_without_the_later_nodes(&stage, backup).await?;
         bring_back_the_later_nodes(&stage).await?;
         assert_eq!(exported(&stage, D), Some(put.bytes(0..put.size_bytes).to_vec()));
-        Ok(())
+        give_up_the_diverged(&stage).await?;
+        // The operator puts it back from the export.
+        expect_service(&stage, put_at_once(&stage).await?).await
     });
+}
+
+/// What an operator does who keeps the side that lacks it.
+async fn repeat_the_delete(stage: &Stage) -> Played {
+    give_up_the_diverged(stage).await?;
+    stage.client(WRITER).delete(KEY).await.expect("the doubt has been accepted");
+    stage.until_whole().await?;
+    assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+    Ok(())
 }
 
 #[test]
@@ -760,7 +863,8 @@ fn a_floor_that_has_leapt_over_a_delete_does_not_undo_it() {
         let backup = move_to_later_nodes(&stage).await?;
         stage.client(WRITER).delete(KEY).await.expect("all are well");
         go_on_without_the_later_nodes(&stage, backup).await?;
-        bring_back_the_later_nodes(&stage).await
+        bring_back_the_later_nodes(&stage).await?;
+        repeat_the_delete(&stage).await
     });
 }
 
@@ -773,7 +877,7 @@ fn a_floor_that_has_leapt_over_a_dropped_tombstone_does_not_undo_its_delete() {
         go_on_without_the_later_nodes(&stage, backup).await?;
         bring_back_the_later_nodes(&stage).await?;
         match stage.client(READER).get(KEY).await {
-            Err(Error::PossiblyStale) => Ok(()),
+            Err(Error::PossiblyStale) => repeat_the_delete(&stage).await,
             found => Err(Violation(format!("it is not in doubt: {found:?}"))),
         }
     });
