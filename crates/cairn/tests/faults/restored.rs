@@ -1,4 +1,4 @@
-//! An etcd that is restored from a snapshot, and written to by a node that knows no better.
+//! An etcd that is restored from a copy of its data, and written to by a node that knows no better.
 
 use std::fs;
 
@@ -17,12 +17,12 @@ fn fork(etcd: &mut EtcdCluster) -> Rig {
     rig.stop_cleanly(C);
     let paths = [A, B].map(|node| rig.cluster.config_path(node).with_file_name("map"));
     let copies = paths.clone().map(|path| fs::read(path).unwrap());
-    etcd.save_snapshot();
+    etcd.back_up_while_paused();
     rig.expect_soon(A, Probe::Put, ALL);
 
     rig.kill(&[A, B]);
     paths.iter().zip(copies).for_each(|(path, copy)| fs::write(path, copy).unwrap());
-    etcd.restore_snapshot();
+    etcd.restore();
     rig.start_nodes(&[C]);
     rig.cluster.wait_until_started(C);
     // An operator's mistake. Without it C would wait, and write nothing.

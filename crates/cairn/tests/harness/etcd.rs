@@ -134,7 +134,14 @@ impl EtcdCluster {
         self.copy_while_stopped("data", "backup");
     }
 
-    /// Goes back to the last [`back_up`](Self::back_up).
+    /// The same without a restart, as a snapshot of its volumes would.
+    pub fn back_up_while_paused(&self) {
+        (0..MEMBERS).for_each(|member| self.signal(member, Signal::STOP));
+        self.copy("data", "backup");
+        (0..MEMBERS).for_each(|member| self.signal(member, Signal::CONT));
+    }
+
+    /// Goes back to the last backup. Unlike the restore of a snapshot, that looks just like a restart.
     pub fn restore(&mut self) {
         self.copy_while_stopped("backup", "data");
     }
@@ -161,10 +168,14 @@ impl EtcdCluster {
 
     fn copy_while_stopped(&mut self, from: &str, to: &str) {
         self.kill_all();
+        self.copy(from, to);
+        self.start_all();
+    }
+
+    fn copy(&self, from: &str, to: &str) {
         let _ = fs::remove_dir_all(self.file(to));
         let copied = Command::new("cp").arg("-a").args([self.file(from), self.file(to)]).status();
         assert!(copied.unwrap().success());
-        self.start_all();
     }
 }
 

@@ -32,7 +32,7 @@ fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
     let folders =
         [1, 2].map(|node| cluster.manifest.nodes[node].disks[0].parent().unwrap().to_owned());
     folders.iter().for_each(|it| copy(it, &it.with_extension("backup")));
-    etcd.save_snapshot();
+    etcd.back_up_while_paused();
 
     (0..3).for_each(|node| cluster.spawn(node, &[]));
     cluster.wait_until_whole();
@@ -43,7 +43,7 @@ fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
         fs::remove_dir_all(folder).unwrap();
         fs::rename(folder.with_extension("backup"), folder).unwrap();
     }
-    etcd.restore_snapshot();
+    etcd.restore();
     [1, 2].into_iter().for_each(|node| cluster.spawn(node, &[]));
     eventually("the operator's mistake", || cluster.admin(&["trust-registry", "--yes"]));
     eventually("a later put", || s3.put("key", b"later"));
