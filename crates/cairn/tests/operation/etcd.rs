@@ -1,6 +1,7 @@
 //! A cluster under load, while its etcd suffers.
 
 use cairn::{Done, WHOLE_PATH};
+use cairn_map::Map;
 use cairn_map::registry::{Etcd, Position, Registry, Snapshot};
 
 use crate::NO_FAILURES;
@@ -191,13 +192,16 @@ fn a_key_that_has_created_too_many_buckets_is_refused_until_it_is_allowed_again(
     let etcd = EtcdCluster::start();
     let mut cluster = Cluster::set_up(&etcd, 3);
     let key = cluster.manifest.access_key.clone();
-    // A map ends with the counts of creations, and then empty collections. The counts are swapped for a high one.
+    // The counts of creations are empty, so they are one of the zeros in the map. That is swapped for a high one.
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let registry = Etcd::new(&etcd.config("/cairn")).unwrap();
         let Snapshot { position, map } = registry.read(None).await.unwrap().snapshot.unwrap();
-        let start = map.strip_suffix(&[0; 6]).unwrap().to_vec();
-        let end = (vec![(&key, MAX_CREATIONS - 1)], [0_u8; 5]);
-        let map = postcard::to_extend(&end, start).unwrap().into();
+        let counts = postcard::to_stdvec(&vec![(&key, MAX_CREATIONS - 1)]).unwrap();
+        let mut forgeries = (0..map.len()).map(|at| [&map[..at], &counts, &map[at + 1..]].concat());
+        let is_right = |it: &Vec<u8>| {
+            Map::decode(it).is_ok_and(|it| it.creations_by(&key) == MAX_CREATIONS - 1)
+        };
+        let map = forgeries.rfind(is_right).unwrap().into();
         let forged = Position::founding(!position.lineage, position.epoch);
         registry.found(Some(position), Snapshot { position: forged, map }).await.unwrap();
     });
