@@ -20,6 +20,8 @@ pub enum Value<V> {
     Object(V),
     /// Deleted.
     Tombstone,
+    /// A note, whose bytes follow from its version. It replaces a tombstone of that version too.
+    Note,
     /// Never written, or forgotten.
     Absent,
 }
@@ -38,8 +40,8 @@ impl<V> Write<V> {
     pub const NOTHING: Self = Self { version: 0, value: Value::Absent };
 
     /// The order in which writes supersede each other.
-    pub fn rank(&self) -> (u64, bool) {
-        (self.version, matches!(self.value, Value::Absent))
+    pub fn rank(&self) -> (u64, bool, bool) {
+        (self.version, matches!(self.value, Value::Absent), matches!(self.value, Value::Note))
     }
 }
 

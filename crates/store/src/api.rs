@@ -14,6 +14,9 @@ pub type Key = Bytes;
 /// The longest key: S3's 1,024 bytes, and room for what the cluster adds to them.
 pub const MAX_KEY_BYTES: usize = 1280;
 
+/// The longest value of a [note](crate::Handle::put_note).
+pub const MAX_NOTE_BYTES: usize = 1024;
+
 /// Orders the writes to one key, field by field. Equal versions must mean equal contents.
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -105,6 +108,15 @@ pub struct ObjectStat {
     pub position: u64,
 }
 
+/// What the index has for a key that is read as a [note](crate::Handle::put_note).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Noted {
+    /// The highest version written.
+    pub version: Version,
+    /// `None` if that is a tombstone or an object.
+    pub value: Option<Bytes>,
+}
+
 /// Everything about a new object but its body.
 #[derive(Debug, Clone)]
 pub struct Header {
@@ -153,10 +165,10 @@ pub struct Piece {
 }
 
 /// Part of an ordered scan.
-#[derive(Debug, Clone, Default)]
-pub struct Page {
+#[derive(Debug, Clone)]
+pub struct Page<T = Stat> {
     /// In key order, tombstones included.
-    pub entries: Vec<(Key, Stat)>,
+    pub entries: Vec<(Key, T)>,
     /// Where to go on from, or `None` at the end. A page may be short, or empty, before the end.
     pub next: Option<Key>,
 }
@@ -239,6 +251,11 @@ pub enum Error {
     /// The store was closed, or the upload or reader was.
     #[error("the store is closed")]
     Closed,
+    /// The reader of a note does not understand its value. That has passed its checksum, so it is no rot.
+    #[error(
+        "the disk has a note that this build cannot read; run the newest build that has used it"
+    )]
+    ForeignNote,
 }
 
 /// Why a disk could not be opened. Nothing on it has been changed, except that after `Io` or a

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::chunk::Chunk;
-use crate::{Attributes, Geometry, ObjectStat, Stat, Version};
+use crate::{Attributes, Geometry, Noted, ObjectStat, Stat, Version};
 
 pub type Chunks = SmallVec<[Chunk; 1]>;
 
@@ -12,8 +12,10 @@ pub type Chunks = SmallVec<[Chunk; 1]>;
 #[serde(from = "Stored<Object>")]
 pub struct Entry {
     pub version: Version,
-    /// `None` for a tombstone.
+    /// `None` for a tombstone or a note.
     pub object: Option<Object>,
+    /// The value, if it is a note.
+    pub note: Option<Box<[u8]>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +45,7 @@ enum Stored<O> {
         chunk: Chunk,
     },
     WithMetadata(StoredVersion, O, Box<[u8]>),
+    Note(StoredVersion, Box<[u8]>),
 }
 
 /// The part of a version that every write has.
@@ -85,7 +88,10 @@ impl Serialize for Entry {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let version = StoredVersion::pack(self.version, modified_ms(&self.object));
         let stored = match (&self.object, self.chunks()) {
-            (None, _) => Stored::Tombstone(version),
+            (None, _) => match &self.note {
+                Some(value) => Stored::Note(version, value.clone()),
+                None => Stored::Tombstone(version),
+            },
             (Some(object @ Object { metadata: Some(metadata), .. }), _) => {
                 Stored::WithMetadata(version, object, metadata.clone())
             }
@@ -109,6 +115,7 @@ impl From<Stored<Object>> for Entry {
     fn from(stored: Stored<Object>) -> Self {
         let (version, object) = match stored {
             Stored::Tombstone(version) => (version, None),
+            Stored::Note(version, value) => return Self::note(version.unpack(0), value),
             Stored::Object(version, object) => (version, Some(object)),
             Stored::WithMetadata(version, object, metadata) => {
                 (version, Some(Object { metadata: Some(metadata), ..object }))
@@ -120,7 +127,7 @@ impl From<Stored<Object>> for Entry {
                 (StoredVersion { order, step_and_born: None }, Some(object))
             }
         };
-        Self { version: version.unpack(modified_ms(&object)), object }
+        Self { version: version.unpack(modified_ms(&object)), object, note: None }
     }
 }
 
@@ -129,10 +136,19 @@ pub fn body_bytes(chunks: &[Chunk]) -> u64 {
 }
 
 impl Entry {
+    pub fn tombstone(version: Version) -> Self {
+        Self { version, object: None, note: None }
+    }
+
+    pub fn note(version: Version, value: Box<[u8]>) -> Self {
+        Self { version, object: None, note: Some(value) }
+    }
+
     /// An object of which no byte is kept.
     pub fn lost(version: Version, attributes: Attributes, size_bytes: u64) -> Self {
         let (damage, chunks) = (Some(size_bytes), Chunks::new());
-        Self { version, object: Some(Object { attributes, damage, chunks, metadata: None }) }
+        let object = Some(Object { attributes, damage, chunks, metadata: None });
+        Self { version, object, note: None }
     }
 
     pub fn chunks(&self) -> &[Chunk] {
@@ -144,8 +160,17 @@ impl Entry {
     }
 
     /// What a reader can tell of it. Where its bytes lie is no part of that.
-    pub fn appearance(&self) -> (Version, bool) {
-        (self.version, self.is_damaged())
+    pub fn appearance(&self) -> (Version, bool, bool) {
+        (self.version, self.is_damaged(), self.note.is_some())
+    }
+
+    /// Whether it is a note that takes the place of `old`, a tombstone of its own version.
+    pub fn annotates(&self, old: &Self) -> bool {
+        self.note.is_some() && *old == Self::tombstone(self.version)
+    }
+
+    pub fn into_noted(self) -> Noted {
+        Noted { version: self.version, value: self.note.map(Into::into) }
     }
 
     pub fn into_damaged(mut self) -> Self {

@@ -10,8 +10,6 @@
 //!
 //! An earlier release kept no such notes, but only the last rise of any floor. If a rebuild has cost
 //! the map that rise, the disk *presumes* it to be the floor of each partition that it may have been in.
-//!
-//! Notes are kept in tombstones, as those can be written to a full disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -24,29 +22,16 @@ use tokio::sync::OnceCell;
 
 use super::Catalog;
 use crate::floors::{Floors, piece_of, whole_of};
+use crate::notes::{self, FloorNote, Standing};
 use crate::{Node, key};
 
-const PREFIX: &[u8] = b"floors/";
 const PAGE_ENTRIES: usize = 1024;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Note {
-    /// The disk has had a round that may make it a settled member, and has not left since.
-    Kept,
-    Settled(Epoch),
-    /// The disk may have settled any floor up to this one, or none.
-    Presumed(Epoch),
-    /// The disk began to forget the partition while the map had this stamp for it.
-    Left {
-        stamp: u64,
-    },
-}
 
 /// The latest note on each partition, as split as they have ever been.
 #[derive(Default)]
 struct Table {
     partition_count: u32,
-    notes: BTreeMap<PartitionId, Note>,
+    notes: BTreeMap<PartitionId, Standing>,
     /// The number of the latest. Epochs would not do, as two histories may use the same.
     sequence: u64,
 }
@@ -65,20 +50,20 @@ impl Table {
         (id.0..self.partition_count).step_by(count as usize).map(PartitionId)
     }
 
-    fn insert(&mut self, count: u32, id: PartitionId, note: Note) {
+    fn insert(&mut self, count: u32, id: PartitionId, note: Standing) {
         self.split_to(count);
         self.notes.extend(self.pieces(count, id).map(|piece| (piece, note)));
     }
 
     fn floor(&self, piece: PartitionId) -> Epoch {
         match self.notes.get(&piece) {
-            Some(&(Note::Settled(floor) | Note::Presumed(floor))) => floor,
+            Some(&(Standing::Settled(floor) | Standing::Presumed(floor))) => floor,
             _ => Epoch(0),
         }
     }
 
     fn is_presumed(&self, piece: PartitionId) -> bool {
-        matches!(self.notes.get(&piece), Some(Note::Presumed(_)))
+        matches!(self.notes.get(&piece), Some(Standing::Presumed(_)))
     }
 
     /// The notes that `floors`, which are of `count` partitions, would raise.
@@ -86,8 +71,8 @@ impl Table {
         &self,
         count: u32,
         floors: impl IntoIterator<Item = (PartitionId, Epoch)>,
-        note: fn(Epoch) -> Note,
-    ) -> Vec<(PartitionId, Note)> {
+        note: fn(Epoch) -> Standing,
+    ) -> Vec<(PartitionId, Standing)> {
         let pieces = (floors.into_iter())
             .flat_map(|(id, floor)| self.pieces(count, id).map(move |piece| (piece, floor)));
         let risen = pieces.filter(|&(piece, floor)| self.floor(piece) < floor);
@@ -98,10 +83,10 @@ impl Table {
     /// last heard of it. To join again it would have raised the map's stamp. `None` if no note says.
     fn is_settled(&self, map: &Map, disk: &Disk, id: PartitionId) -> Option<bool> {
         let notes = || self.pieces(map.partition_count(), id).flat_map(|it| self.notes.get(&it));
-        if notes().any(|it| matches!(it, Note::Left { stamp } if *stamp >= disk.stamp)) {
+        if notes().any(|it| matches!(it, Standing::Left { stamp } if *stamp >= disk.stamp)) {
             return Some(false);
         }
-        notes().any(|it| matches!(it, Note::Settled(_))).then_some(true)
+        notes().any(|it| matches!(it, Standing::Settled(_))).then_some(true)
     }
 
     /// The floor of `piece`, if it is from before the last rebuild and `map` lacks it.
@@ -148,10 +133,10 @@ impl FloorNotes {
         let (presumed, settled): (Vec<_>, _) =
             floors.into_iter().partition(|(id, _)| presumed.contains(id));
         self.write(count, |table| {
-            let mut notes = table.risen(count, presumed, Note::Presumed);
+            let mut notes = table.risen(count, presumed, Standing::Presumed);
             // That the disk has left is known, and must not give way to a guess.
-            notes.retain(|(it, _)| !matches!(table.notes.get(it), Some(Note::Left { .. })));
-            notes.extend(table.risen(count, settled, Note::Settled));
+            notes.retain(|(it, _)| !matches!(table.notes.get(it), Some(Standing::Left { .. })));
+            notes.extend(table.risen(count, settled, Standing::Settled));
             notes
         })
         .await
@@ -200,7 +185,7 @@ impl FloorNotes {
             let latest = self.node.map();
             let ids = rounds.iter().filter(|it| latest.stands(disk, it)).map(|it| it.partition);
             let floors = ids.filter_map(|id| Some((id, map.partition(id)?.floor)));
-            table.risen(count, floors, Note::Settled)
+            table.risen(count, floors, Standing::Settled)
         })
         .await
     }
@@ -211,7 +196,10 @@ impl FloorNotes {
         let count = map.partition_count();
         self.write(count, |table| {
             let pieces = partitions.iter().flat_map(|&id| table.pieces(count, id));
-            pieces.filter(|it| !table.notes.contains_key(it)).map(|it| (it, Note::Kept)).collect()
+            pieces
+                .filter(|it| !table.notes.contains_key(it))
+                .map(|it| (it, Standing::Kept))
+                .collect()
         })
         .await
     }
@@ -223,7 +211,7 @@ impl FloorNotes {
         disk: &Disk,
         partitions: &BTreeSet<PartitionId>,
     ) -> Result<(), Error> {
-        let (count, note) = (map.partition_count(), Note::Left { stamp: disk.stamp });
+        let (count, note) = (map.partition_count(), Standing::Left { stamp: disk.stamp });
         self.write(count, |table| {
             let pieces = partitions.iter().flat_map(|&id| table.pieces(count, id));
             pieces.filter(|it| table.notes.get(it) != Some(&note)).map(|it| (it, note)).collect()
@@ -324,7 +312,7 @@ impl FloorNotes {
     async fn write(
         &self,
         count: u32,
-        changes: impl FnOnce(&Table) -> Vec<(PartitionId, Note)>,
+        changes: impl FnOnce(&Table) -> Vec<(PartitionId, Standing)>,
     ) -> Result<(), Error> {
         let _turn = self.writing.lock().await;
         let table = self.table(count).await?;
@@ -333,16 +321,8 @@ impl FloorNotes {
             table.sequence += 1;
             (table.partition_count, table.sequence, changes(&table))
         };
-        let write = |&(id, note): &(PartitionId, Note)| {
-            let (counter, writer, step) = match note {
-                Note::Kept => (0, 0, 1),
-                Note::Settled(floor) => (floor.0, 0, 0),
-                Note::Presumed(floor) => (floor.0, 0, 2),
-                Note::Left { stamp } => (0, stamp, 0),
-            };
-            let key = key::local(&[PREFIX, &count.to_be_bytes(), &id.0.to_be_bytes()].concat());
-            let version = Version { epoch: sequence, counter, writer, step, born: sequence };
-            self.store.delete_when_full(key, version)
+        let write = |&(id, standing): &(PartitionId, Standing)| {
+            notes::write(&self.store, &(count, id), &FloorNote { sequence, standing })
         };
         try_join_all(notes.iter().map(write)).await?;
         let mut table = table.write();
@@ -351,27 +331,12 @@ impl FloorNotes {
     }
 
     async fn read(&self) -> Result<RwLock<Table>, Error> {
-        let prefix = key::local(PREFIX);
-        let (mut entries, mut next) = (Vec::new(), Some(prefix.clone()));
-        while let Some(start) = next {
-            let page =
-                self.store.scan_readable(start, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
-            entries.extend(page.entries);
-            next = page.next;
-        }
-        entries.sort_by_key(|(_, stat)| stat.version);
+        let mut notes = notes::read_all::<FloorNote>(&self.store).await?;
+        notes.sort_by_key(|(_, note)| note.sequence);
         let mut table = Table::default();
-        for (key, stat) in entries {
-            let (&[count, id], []) = key[prefix.len()..].as_chunks() else { continue };
-            let (count, id) = (u32::from_be_bytes(count), u32::from_be_bytes(id));
-            let note = match stat.version {
-                Version { step: 1, .. } => Note::Kept,
-                Version { step: 2, counter: floor, .. } => Note::Presumed(Epoch(floor)),
-                Version { counter: 0, writer: stamp, .. } => Note::Left { stamp },
-                Version { counter: floor, .. } => Note::Settled(Epoch(floor)),
-            };
-            table.insert(count, PartitionId(id), note);
-            table.sequence = stat.version.epoch;
+        for ((count, id), FloorNote { sequence, standing }) in notes {
+            table.insert(count, id, standing);
+            table.sequence = sequence;
         }
         Ok(RwLock::new(table))
     }

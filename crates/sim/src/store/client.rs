@@ -8,7 +8,8 @@ use std::sync::Arc;
 use cairn_disk::Priority;
 use cairn_model::store::{Value, Write};
 use cairn_store::{
-    Block, Error, Handle, Key, Observer, Reader, Sight, Span, Stat, Version, Written as Answer,
+    Block, Error, Handle, Key, Noted, Observer, Reader, Sight, Span, Stat, Version,
+    Written as Answer,
 };
 use futures::channel::oneshot;
 use parking_lot::Mutex;
@@ -44,13 +45,17 @@ pub struct Client {
 }
 
 impl Client {
-    /// Submits a put or a delete in one piece.
+    /// Submits a put, a note or a delete in one piece.
     pub async fn write(self, key: Key, write: Written) -> Checked {
         let answer = match &write.value {
             Value::Object(object) => {
                 object.cut_into(&object.body);
                 let body = object.body.iter().cloned().flat_map(Block::split).collect();
                 self.store.put(oracle::header(&key, write.version, object), body)
+            }
+            Value::Note => {
+                let value = oracle::note(write.version);
+                self.store.put_note(key.clone(), oracle::version(write.version), value)
             }
             _ => self.store.delete(key.clone(), oracle::version(write.version)),
         };
@@ -148,6 +153,9 @@ impl Client {
             }
             Ok(Answer::Superseded(version)) if version >= oracle::version(write.version) => version,
             Ok(answer) => return Err(Violation(format!("{write:?} of {key:?} got {answer:?}"))),
+            Err(Error::Full) if write.value == Value::Note => {
+                return Err(Violation(format!("a note of {key:?} was refused for lack of room")));
+            }
             Err(Error::Full)
                 if write.value == Value::Tombstone
                     && since.value != Value::Absent
@@ -168,7 +176,9 @@ impl Client {
         };
         oracle.counters.hit("writes acknowledged");
         let is_it = |other: &Written| {
-            oracle::version(other.version) == holds && other.value != Value::Absent
+            oracle::version(other.version) == holds
+                && other.value != Value::Absent
+                && other.rank() >= write.rank()
         };
         let allowed = oracle.observe(key, &since, flush_count, is_it).is_some();
         allowed.then_some(()).ok_or_else(|| {
@@ -200,6 +210,28 @@ impl Client {
         let stat = or_excuse!(self, self.store.stat_with(key.clone(), sight).await);
         self.oracle.borrow_mut().counters.hit("versions asked for");
         self.observe(&key, &since, stat.as_ref()).map(drop)
+    }
+
+    /// Reads `key` as a note, by itself and then in a scan.
+    pub async fn note(self, key: Key) -> Checked {
+        let observe = |since: Written, noted: Option<&Noted>| {
+            let is_it = |write: &Written| oracle::describes_note(noted, write);
+            let mut oracle = self.oracle.borrow_mut();
+            oracle.counters.add("notes read", noted.is_some_and(|it| it.value.is_some()).into());
+            let seen = oracle.observe(&key, &since, self.flush_count(), is_it);
+            seen.ok_or_else(|| {
+                Violation(format!("{key:?} has {noted:?}, and was promised {since:?}"))
+            })
+        };
+        let since = self.promised(&key);
+        observe(since, or_excuse!(self, self.store.note(key.clone()).await).as_ref())?;
+        let (since, end) = (self.promised(&key), Key::from([&key[..], &[0]].concat()));
+        let page = or_excuse!(self, self.store.notes(key.clone(), Some(end), 1).await);
+        // That passes over a lost leaf.
+        if !page.entries.is_empty() || self.store.lost_leaves() == Ok(0) {
+            observe(since, page.entries.first().map(|(_, noted)| noted))?;
+        }
+        Ok(())
     }
 
     pub async fn forget(self, key: Key, wrong_version: bool) -> Checked {

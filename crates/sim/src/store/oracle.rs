@@ -7,7 +7,9 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use cairn_model::store::{Model, Value, Write};
-use cairn_store::{Attributes, Error, Extension, Header, Key, Stat, Version};
+use cairn_store::{
+    Attributes, Error, Extension, Header, Key, MAX_NOTE_BYTES, Noted, Stat, Version,
+};
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -80,6 +82,8 @@ pub struct Oracle {
     /// For each key, the highest version that was to be forgotten. Writing it or a lower one
     /// again would rightly bring it back, which the model has no words for.
     forgotten: BTreeMap<Key, u64>,
+    /// The keys that may have a note.
+    pub noted: BTreeSet<Key>,
     /// The versions of the writes in flight.
     in_flight: BTreeMap<Key, Vec<u64>>,
     /// Each promise since the last restart: the flush count then, and the promise before.
@@ -105,6 +109,7 @@ impl Oracle {
             counters: Counters::default(),
             made: BTreeMap::new(),
             forgotten: BTreeMap::new(),
+            noted: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             promises: Vec::new(),
             confirmed_count: 0,
@@ -133,6 +138,17 @@ impl Oracle {
         let least = self.forgotten.get(key).map_or(1, |version| version + 1);
         let version = next.saturating_sub(staleness).max(least);
         made.entry(version).or_insert(Write { version, value }).clone()
+    }
+
+    /// The same for a note. If a tombstone has that version, the note takes its place.
+    pub fn make_note(&mut self, key: &Key, staleness: u64) -> Written {
+        self.noted.insert(key.clone());
+        let write = self.make(key, staleness, Value::Note);
+        if write.value != Value::Tombstone {
+            return write;
+        }
+        self.counters.hit("notes over their own tombstones");
+        Write { value: Value::Note, ..write }
     }
 
     /// The forgetting of what `key` is promised to hold, unless a write could undo it.
@@ -297,11 +313,24 @@ pub fn header(key: &Key, number: u64, object: &Object) -> Header {
     Header { key, version: version(number), attributes: attributes(number, object), metadata }
 }
 
+/// The value of the note with this version. Some are empty, and some as long as can be.
+pub fn note(number: u64) -> Bytes {
+    let len =
+        [number as usize * 7 % 60, 0, number as usize % 9, MAX_NOTE_BYTES][number as usize / 2 % 4];
+    (0..len).map(|at| (at as u64 + number) as u8).collect()
+}
+
+pub fn describes_note(noted: Option<&Noted>, write: &Written) -> bool {
+    let value = (write.value == Value::Note).then(|| note(write.version));
+    let expected = Noted { version: version(write.version), value };
+    noted == Some(&expected).filter(|_| write.value != Value::Absent)
+}
+
 fn describes(stat: Option<&Stat>, write: &Written) -> bool {
     let Some(stat) = stat else { return write.value == Value::Absent };
     stat.version == version(write.version)
         && match (&stat.object, &write.value) {
-            (None, Value::Tombstone) => true,
+            (None, Value::Tombstone | Value::Note) => true,
             (Some(stat), Value::Object(object)) => {
                 (stat.size_bytes, stat.attributes)
                     == (object.size_bytes(), attributes(write.version, object))

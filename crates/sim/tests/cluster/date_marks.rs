@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_bench::history::Condition;
+use cairn_cluster::notes::{self, DeletedDate};
 use cairn_cluster::{ByteRange, Error, Host, Operation, Runtime};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::dice;
@@ -133,7 +134,7 @@ fn a_date_that_is_crowded_out_just_as_the_clocks_reach_it_is_not_shared() {
         for name in many_names("later") {
             put_and_delete(&stage, [name], TEN_MINUTES_MS).await;
             let notes = date_notes(&stage, B).await;
-            if notes.iter().all(|(_, it)| it.version.counter >= old_ms / 1000) {
+            if notes.iter().all(|(_, it)| it.date_s >= old_ms / 1000) {
                 break;
             }
         }
@@ -179,11 +180,11 @@ fn a_member_that_has_missed_a_delete_keeps_the_date_that_a_marked_object_replace
 
 /// Saves the table of `node` as it would be once every date up to this one had been crowded out.
 async fn give_a_bound_to(stage: &Stage, node: cairn_map::NodeId, date_ms: u64) {
-    for (key, note) in date_notes(stage, node).await {
+    for (slot, note) in date_notes(stage, node).await {
         let store = stage.machine(node).replicas().remove(0).store.clone();
-        let (epoch, born) = (note.version.epoch + 1, date_ms / 1000);
-        let version = cairn_store::Version { epoch, born, ..Default::default() };
-        let saved = stage.machine(node).perform(move |_| store.delete(key, version)).await;
+        let (sequence, bound_s) = (note.sequence + 1, date_ms / 1000);
+        let note = DeletedDate { sequence, bound_s, ..DeletedDate::default() };
+        let saved = stage.machine(node).perform(move |_| notes::write(&store, &slot, &note)).await;
         saved.expect("it runs").expect("its disk is well");
     }
 }
@@ -238,7 +239,7 @@ fn an_operator_is_told_of_a_wild_bound_and_can_clear_it_for_good() {
         assert_eq!(warnings(&stage, "forget-future-dates").await, 3);
         let cut = stage.cut(READER, [C]);
         stage.operate(READER, Operation::ForgetFutureDates).await.expect_err("C is away");
-        assert!(date_notes(&stage, C).await.iter().any(|(_, it)| it.version.born >= old_ms / 1000));
+        assert!(date_notes(&stage, C).await.iter().any(|(_, it)| it.bound_s >= old_ms / 1000));
         drop(cut);
         stage.order(Operation::ForgetFutureDates).await?;
         for name in many_names("marked") {
@@ -275,7 +276,7 @@ fn with_right_clocks_no_object_is_marked_and_no_put_waits_however_many_are_delet
             }
         };
         join_all((0..24).map(churn)).await;
-        let bound_s = date_notes(&stage, B).await.iter().map(|(_, it)| it.version.born).max();
+        let bound_s = date_notes(&stage, B).await.iter().map(|(_, it)| it.bound_s).max();
         let now_s = stage.machine(READER).life().expect("it runs").runtime.wall_ms() / 1000;
         assert!(bound_s >= Some(now_s - 1), "no current date was crowded out");
         // Only the saved bound is left then.

@@ -1,6 +1,7 @@
 //! A registry that is rebuilt from maps which are older than a floor.
 
 use cairn_bench::history::Condition;
+use cairn_cluster::notes::{self, StampNote};
 use cairn_cluster::{Error, ListQuery, Operation, key};
 use cairn_disk::Image;
 use cairn_map::registry::State;
@@ -15,6 +16,7 @@ use cairn_store::{Handle, Version};
 use crate::full_disks::fill;
 use crate::handing_over::{places_of, scraps_at};
 use crate::old_copies::delete_without_trace;
+use crate::old_notes::old_stamp;
 use crate::returning_disks::rot_metadata_at;
 use crate::stage::*;
 
@@ -348,16 +350,15 @@ async fn erase_floor_notes(stage: &Stage, nodes: &[NodeId]) {
         let erased = machine.perform(async |host| {
             let store = &host.replicas()[0].store;
             let notes = forget_notes(store).await;
-            let key = key::local(b"stamp");
             loop {
                 store.flush().await.expect("it is well");
-                let stamp =
-                    store.stat(key.clone()).await.ok().flatten().expect("it has opened").version;
-                if stamp.born == 0 {
+                let stamp: StampNote =
+                    notes::read(store).await.ok().flatten().expect("it has opened");
+                if stamp.notes_floors_since.is_none() {
                     break notes;
                 }
-                let old = Version { step: stamp.step + 1, born: 0, ..stamp };
-                store.delete(key.clone(), old).await.expect("it has room");
+                let old = old_stamp(StampNote { notes_floors_since: None, ..stamp });
+                store.delete(key::local(b"stamp"), old).await.expect("it has room");
             }
         });
         assert!(erased.await > Some(0));

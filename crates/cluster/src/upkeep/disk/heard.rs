@@ -2,14 +2,13 @@
 //!
 //! An acceptance after that may have given up what the disk has. The map cannot say so, as a backup may
 //! be put over a disk that took part. So the note lies on the disk, and goes back with its keys.
-//!
-//! It is the version of a tombstone, as those can be written to a full disk.
 
 use cairn_map::{Epoch, Map};
-use cairn_store::{Error, Handle, Key, Version};
+use cairn_store::{Error, Handle};
 
 use super::ServingDisk;
 use super::stamp::Stamp;
+use crate::notes::{self, Heard};
 use crate::upkeep::Host;
 
 impl ServingDisk {
@@ -19,21 +18,24 @@ impl ServingDisk {
 }
 
 pub(super) async fn last_heard(store: &Handle) -> Result<Epoch, Error> {
-    Ok(Epoch(store.stat(key()).await?.map_or(0, |it| it.version.epoch)))
+    Ok(notes::read(store).await?.map_or(Epoch(0), |Heard(epoch)| epoch))
 }
 
 /// Gives a first note to a disk that is new, or was last run by a release that kept none. With no note it
 /// would count as away at every acceptance so far. A new disk has nothing that can have been given up.
 /// Any other may have missed each acceptance that it has not seen.
 pub(super) async fn begin_noting(store: &Handle, stamp: &Stamp, map: &Map) -> Result<(), Error> {
-    if stamp.notes_acceptances || !map.has_had_doubts() || store.stat(key()).await?.is_some() {
+    if stamp.notes_acceptances
+        || !map.has_had_doubts()
+        || notes::read::<Heard>(store).await?.is_some()
+    {
         return Ok(());
     }
     note(store, if stamp.count() == 0 { map.epoch() } else { stamp.seen.epoch }).await
 }
 
 async fn note(store: &Handle, epoch: Epoch) -> Result<(), Error> {
-    store.delete_when_full(key(), Version { epoch: epoch.0, ..Version::default() }).await.map(drop)
+    notes::write(store, &(), &Heard(epoch)).await.map(drop)
 }
 
 impl Host {
@@ -54,8 +56,4 @@ impl Host {
             self.sleep(self.upkeep.report_every).await;
         }
     }
-}
-
-fn key() -> Key {
-    crate::key::local(b"heard")
 }

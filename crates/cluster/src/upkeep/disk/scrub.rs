@@ -3,13 +3,14 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use cairn_store::{Error, Handle, Key, Version};
+use cairn_store::{Error, Handle};
 use futures::FutureExt;
 use futures::future::{Either, select};
 
 use super::ServingDisk;
 use crate::counters::Event;
 use crate::jobs::Blocker;
+use crate::notes::{self, ScrubOpenings};
 use crate::upkeep::Host;
 use crate::{Instant, Upkeep};
 
@@ -58,7 +59,7 @@ impl Host {
             while let Ok(finished) = store.scrub(STEP_BYTES).await.inspect_err(|it| job.fail(it)) {
                 if finished {
                     self.node.counters.note(Event::Scrub);
-                    forget_openings(store).await.ok();
+                    notes::forget::<ScrubOpenings>(store, &()).await.ok();
                     break;
                 }
                 job.add_bytes(STEP_BYTES);
@@ -87,23 +88,10 @@ impl Host {
     }
 }
 
-/// Of a tombstone, as those can be written to a full disk. Its counter is that of the openings.
-fn openings_key() -> Key {
-    crate::key::local(b"scrub")
-}
-
 /// Gives how many there were before this one, since a pass ended.
 async fn count_opening(store: &Handle) -> Result<u64, Error> {
-    let earlier = store.stat(openings_key()).await?.map_or(0, |note| note.version.counter);
-    let version = Version { counter: earlier + 1, ..Version::default() };
-    store.delete_when_full(openings_key(), version).await.map(|_| earlier)
-}
-
-async fn forget_openings(store: &Handle) -> Result<(), Error> {
-    if let Some(note) = store.stat(openings_key()).await? {
-        store.forget(openings_key(), note.version).await?;
-    }
-    Ok(())
+    let earlier = notes::read(store).await?.map_or(0, |ScrubOpenings(count)| count);
+    notes::write(store, &(), &ScrubOpenings(earlier + 1)).await.map(|_| earlier)
 }
 
 #[cfg(test)]

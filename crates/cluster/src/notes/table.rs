@@ -1,0 +1,136 @@
+//! Every kind of note. `docs/disk-format.md` lists them too.
+//!
+//! They are stored with `postcard`, so a field may not be moved or retyped, and an enum gains variants
+//! only at its end.
+
+use bytes::Bytes;
+use cairn_map::{Epoch, Landmark, PartitionId};
+use cairn_store::{Error, Handle};
+use serde::{Deserialize, Serialize};
+
+use super::Note;
+
+macro_rules! notes {
+    ($($note:ident $prefix:literal $name:ty, $rank:expr;)*) => {
+        $(impl Note for $note {
+            type Name = $name;
+            const PREFIX: &[u8] = $prefix;
+
+            fn rank(&self) -> (u64, u64) {
+                let rank: fn(&Self) -> _ = $rank;
+                rank(self)
+            }
+        })*
+
+        /// Converts those of each kind, in the table's order.
+        pub(super) async fn convert_each_kind(store: &Handle) -> Result<(), Error> {
+            $(super::earlier::convert_kind::<$note>(store).await?;)*
+            Ok(())
+        }
+
+        #[test]
+        fn no_key_can_be_of_two_kinds() {
+            let kinds = [$(($note::PREFIX, stringify!($name) != "()")),*];
+            for (prefix, has_names) in kinds {
+                let is_alike = |it: &&(&[u8], _)| it.0 == prefix || has_names && it.0.starts_with(prefix);
+                assert_eq!(kinds.iter().filter(is_alike).count(), 1, "{}", prefix.escape_ascii());
+            }
+        }
+    };
+}
+
+notes! {
+    // Kind        Prefix        Name                 Rank
+    CatalogPiece   b"catalog/"   Bytes,               |_| (0, 0);
+    DeletedDate    b"deleted/"   u16,                 |it| (it.sequence, 0);
+    FloorRise      b"floor"      (),                  |it| (it.0.0, 0);
+    FloorNote      b"floors/"    (u32, PartitionId),  |it| (it.sequence, 0);
+    Heard          b"heard"      (),                  |it| (it.0.0, 0);
+    KnownNode      b"nodes/"     String,              |_| (0, 0);
+    ScrubOpenings  b"scrub"      (),                  |it| (0, it.0);
+    Vow            b"vow"        (),                  |it| (it.landmark.epoch.0, 0);
+    // Last, as it shows that the others have been converted.
+    StampNote      b"stamp"      (),                  |it| (it.landmark.epoch.0, it.count);
+}
+
+/// Its name is an entry of the catalog, or a piece of one (`restore/catalog_names.rs`).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogPiece;
+
+/// One slot of the table of deleted objects' dates (`replica/dates.rs`).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedDate {
+    /// Counts the saves of the whole table.
+    pub sequence: u64,
+    /// The hash of the object's name.
+    #[serde(with = "postcard::fixint::le")]
+    pub object: u64,
+    /// That of its bucket's.
+    #[serde(with = "postcard::fixint::le")]
+    pub bucket: u64,
+    /// The object's date.
+    pub date_s: u64,
+    /// The table's bound on the dates that have no slot.
+    pub bound_s: u64,
+}
+
+/// The last rise of any floor before the disk last dropped tombstones (`restore/catalog.rs`).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloorRise(pub Epoch);
+
+/// How far the disk has come in one partition (`restore/floor_notes.rs`).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FloorNote {
+    /// Counts the writes of such notes. Epochs would not do, as two histories may use the same.
+    pub sequence: u64,
+    /// What it says.
+    pub standing: Standing,
+}
+
+/// What a [`FloorNote`] says.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// The disk has had a round that may make it a settled member, and has not left since.
+    Kept,
+    /// It has settled this floor.
+    Settled(Epoch),
+    /// It began to forget the partition.
+    Left {
+        /// What the map then had for the disk.
+        stamp: u64,
+    },
+    /// It may have settled any floor up to this one, or none.
+    Presumed(Epoch),
+}
+
+/// The epoch up to which the members have heard the disk (`upkeep/disk/heard.rs`).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heard(pub Epoch);
+
+/// Its name is that of a node of the cluster (`restore/known_nodes.rs`).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownNode;
+
+/// How often the disk has been opened since a scrub ended (`upkeep/disk/scrub.rs`).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubOpenings(pub u64);
+
+/// The history of the map that the disk's writes rest on (`restore/disk_vow.rs`).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vow {
+    /// The disk opens under no map that lacks it.
+    pub landmark: Landmark,
+}
+
+/// The count that shows whether the disk has been rolled back (`upkeep/disk/stamp.rs`).
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StampNote {
+    /// What the map has a copy of.
+    pub count: u64,
+    /// Where the node's map was when it was raised.
+    pub landmark: Landmark,
+    /// Since when the disk has kept [`FloorNote`]s. `None` if it was raised by a release that kept none.
+    pub notes_floors_since: Option<Epoch>,
+    /// Whether it was raised by a release that keeps the note [`Heard`].
+    pub notes_acceptances: bool,
+}
