@@ -38,6 +38,11 @@ An entry with no object can carry a value, as a note does. But `Stat` and a dele
 
 A veto is still the tombstone of an upload that never was. It must last exactly as long as a tombstone does, and stored ones are found by that key.
 
+## The dispute
+
+`born` is now a `Birth`, with the same bits. A field `disputed: bool` beside it would have been plainer, but `Version { born: 0, ..version }` clears the dispute in seven places, and
+would have stopped doing so in silence. With a type of its own, every comparison with an epoch failed to compile, and was rewritten to mean exactly what it had meant.
+
 ## Checks
 
 The store's simulator writes notes, notes over their own tombstones, and objects with extensions. The seeds that once failed are replayed without these, so that they run as they did.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::{
-    Attributes, Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version,
+    Attributes, Birth, Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version,
 };
 
 use crate::key::Kind;
@@ -142,7 +142,8 @@ pub(crate) fn scrap(
 ) -> (Header, Vec<Block>) {
     let (metadata, body) =
         if offset.is_some() { (Bytes::new(), bytes) } else { (bytes, Bytes::new()) };
-    let (start, version) = (offset.unwrap_or(0), Version { born: epoch.0, ..value.version });
+    let (start, version) =
+        (offset.unwrap_or(0), Version { born: Birth::new(epoch.0), ..value.version });
     let attributes = value.object.map(|it| it.attributes).unwrap_or_default();
     let key = key::scrap(key, start..start + body.len() as u64, version, attributes);
     (Header { key, version, attributes, metadata }, Block::split(body).collect())
@@ -186,7 +187,7 @@ pub(crate) fn is_heir(later: Stat, earlier: Stat) -> bool {
 /// comes between two steps, and each of those that brings bytes of its own has a later date.
 pub(crate) fn is_retagged(later: Stat, earlier: Stat) -> bool {
     let untagged = |it: Stat| {
-        let version = Version { step: 0, born: 0, ..it.version };
+        let version = Version { step: 0, born: Birth::MIN, ..it.version };
         Some((version, Attributes { tags_id: None, ..it.object?.attributes }))
     };
     later.version.step > earlier.version.step
@@ -213,7 +214,8 @@ mod tests {
             let tags_id = NonZeroU32::new(number.into());
             let attributes = Attributes { tags_id, ..Attributes::default() };
             let object = ObjectStat { size_bytes: 2, attributes, damaged: true, position: 1 };
-            let version = Version { step: 1, born: number.into(), ..Version::default() };
+            let version =
+                Version { step: 1, born: Birth::new(number.into()), ..Version::default() };
             let value = Stat { version, object: Some(object) };
             scrap((&key::probe(0), value), Some(0), vec![number].into(), Epoch(3)).0.key
         });

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cairn_disk::{IoError, Priority};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Block};
+use crate::{Attributes, Block, Version};
 
 /// Keys are opaque, and ordered bytewise.
 pub type Key = Bytes;
@@ -16,58 +16,6 @@ pub const MAX_KEY_BYTES: usize = 1280;
 
 /// The longest value of a [note](crate::Handle::put_note).
 pub const MAX_NOTE_BYTES: usize = 1024;
-
-/// Orders the writes to one key, field by field. Equal versions must mean equal contents.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Version {
-    /// The epoch in which the counter was chosen.
-    pub epoch: u64,
-    /// Higher than every counter that had been chosen for the key in that epoch.
-    pub counter: u64,
-    /// Unique to the operation that chose it.
-    #[serde(with = "postcard::fixint::le")]
-    pub writer: u64,
-    /// Zero for a plain write. A conditional write keeps the fields above from the version that it
-    /// replaces and raises this one, so that no plain write can sort between the two.
-    pub step: u64,
-    /// The epoch in which it was written, which for a plain write is `epoch`, unless it is a
-    /// delete that was sent again in a later one. Its top bit marks a value as
-    /// [disputed](Self::disputed).
-    pub born: u64,
-}
-
-impl Version {
-    const DISPUTED: u64 = 1 << 63;
-
-    /// The same write, marked as one that has probably been deleted. It replaces an unmarked copy,
-    /// and gives way to every later write.
-    pub fn disputed(self) -> Self {
-        Self { born: self.born | Self::DISPUTED, ..self }
-    }
-
-    /// Whether it is [disputed](Self::disputed).
-    pub fn is_disputed(self) -> bool {
-        self.born & Self::DISPUTED != 0
-    }
-
-    /// The epoch in which it was written.
-    pub fn born_in(self) -> u64 {
-        self.born & !Self::DISPUTED
-    }
-
-    /// The same write, born in `epoch`. It stays disputed if it is.
-    pub fn reborn_in(self, epoch: u64) -> Self {
-        Self { born: epoch | self.born & Self::DISPUTED, ..self }
-    }
-
-    /// Whether both are of one write. Whoever finishes an interrupted conditional write gives it
-    /// a new `born`.
-    pub fn is_same_write(self, other: Self) -> bool {
-        Self { born: other.born, ..self } == other
-    }
-}
 
 /// What the index knows of a key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

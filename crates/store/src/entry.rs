@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::chunk::Chunk;
-use crate::{Attributes, Geometry, Noted, ObjectStat, Stat, Version};
+use crate::{Attributes, Birth, Geometry, Noted, ObjectStat, Stat, Version};
 
 pub type Chunks = SmallVec<[Chunk; 1]>;
 
@@ -62,19 +62,19 @@ struct Order {
 struct StoredVersion {
     order: Order,
     /// `None` if `step` is zero and `born` is the epoch.
-    step_and_born: Option<(u64, u64)>,
+    step_and_born: Option<(u64, Birth)>,
 }
 
 impl StoredVersion {
     fn pack(Version { epoch, counter, writer, step, born }: Version, modified_ms: u64) -> Self {
         let counter_offset = counter.wrapping_sub(modified_ms).cast_signed();
-        let step_and_born = Some((step, born)).filter(|&both| both != (0, epoch));
+        let step_and_born = Some((step, born)).filter(|&both| both != (0, Birth::new(epoch)));
         Self { order: Order { epoch, counter_offset, writer }, step_and_born }
     }
 
     fn unpack(self, modified_ms: u64) -> Version {
         let Order { epoch, counter_offset, writer } = self.order;
-        let (step, born) = self.step_and_born.unwrap_or((0, epoch));
+        let (step, born) = self.step_and_born.unwrap_or((0, Birth::new(epoch)));
         let counter = modified_ms.wrapping_add_signed(counter_offset);
         Version { epoch, counter, writer, step, born }
     }

@@ -40,8 +40,7 @@ impl Committed {
     /// The slot follows from the key alone, so that a version takes the place of the one before.
     fn locate(&self, key: &[u8], version: Version) -> (&AtomicU64, u64) {
         let of_key = xxh3_64_with_seed(key, 0);
-        let Version { epoch, counter, writer, step, born } = version;
-        let fields = [epoch, counter, writer, step, born];
+        let fields = version.to_words();
         let fingerprint = xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), of_key);
         (&self.0[of_key as usize % self.0.len()], fingerprint)
     }

@@ -1,7 +1,7 @@
 //! The digests that two disks compare in anti-entropy. `upkeep/anti_entropy/digests.rs` keeps them.
 
 use cairn_map::{Epoch, PartitionId};
-use cairn_store::{Stat, Version};
+use cairn_store::Stat;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -26,8 +26,7 @@ impl Digest {
     }
 
     pub fn of(key_hash: u64, stat: &Stat) -> Self {
-        let Version { epoch, counter, writer, step, born } = stat.version;
-        let fields = [epoch, counter, writer, step, born];
+        let fields = stat.version.to_words();
         Self(xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), key_hash))
     }
 }

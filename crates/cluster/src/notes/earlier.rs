@@ -55,8 +55,9 @@ impl FromTombstone for CatalogPiece {
 }
 
 impl FromTombstone for DeletedDate {
-    fn from_tombstone(Version { epoch, counter, writer, step, born }: Version) -> Option<Self> {
-        Some(Self { sequence: epoch, date_s: counter, object: writer, bucket: step, bound_s: born })
+    fn from_tombstone(version: Version) -> Option<Self> {
+        let [sequence, date_s, object, bucket, bound_s] = version.to_words();
+        Some(Self { sequence, object, bucket, date_s, bound_s })
     }
 }
 
@@ -106,7 +107,7 @@ impl FromTombstone for StampNote {
         Some(Self {
             count: version.counter,
             landmark: landmark(version),
-            notes_floors_since: Some(Epoch(version.born)).filter(|it| it.0 > 0),
+            notes_floors_since: Some(Epoch(version.born_in())).filter(|it| it.0 > 0),
             notes_acceptances: version.step > 0,
         })
     }

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_store::Version;
+use cairn_store::{Birth, Version};
 use futures::future::join_all;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
@@ -44,7 +44,7 @@ async fn conditional_writes_of_two_keys_do_not_make_each_other_fail() {
 async fn writes_of_a_key_that_is_newer_than_the_map_log_one_error_in_ten_seconds() {
     let stage = Stage::new().await;
     let epoch = stage.client.node.map().epoch().0 + 100;
-    let version = Version { epoch, born: epoch, ..Version::default() };
+    let version = Version { epoch, born: Birth::new(epoch), ..Version::default() };
     for disk in 1..=3 {
         stage.store(disk).delete(key::object(&stage.bucket, "k").unwrap(), version).await.unwrap();
     }

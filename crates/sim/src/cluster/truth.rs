@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cairn_cluster::{Operation, key, read_label};
 use cairn_map::{Disk, DiskId, Map, REPLICAS};
-use cairn_store::{Key, Version};
+use cairn_store::{Birth, Key, Version};
 
 use super::machinery::{Autopsy, Contents, Drive, executor};
 use super::oracle::Order;
@@ -60,7 +60,7 @@ impl World {
     pub(super) fn was_below_floor(&self, key: &Key, version: Version) -> bool {
         let floor = |map: &Map| Some(map.partition(key::partition(map, key)?)?.floor);
         self.registry
-            .last_map_where(|map| floor(map).is_some_and(|it| version.born < it.0))
+            .last_map_where(|map| floor(map).is_some_and(|it| version.born < Birth::new(it.0)))
             .is_some()
     }
 

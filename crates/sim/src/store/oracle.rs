@@ -8,7 +8,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use cairn_model::store::{Model, Value, Write};
 use cairn_store::{
-    Attributes, Error, Extension, Header, Key, MAX_NOTE_BYTES, Noted, Stat, Version,
+    Attributes, Birth, Error, Extension, Header, Key, MAX_NOTE_BYTES, Noted, Stat, Version,
 };
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -299,7 +299,7 @@ pub fn key(number: u32) -> Key {
 
 pub fn version(number: u64) -> Version {
     let (epoch, writer) = (number / 8, number.wrapping_mul(!0 / 7));
-    Version { epoch, counter: number % 8, writer, step: 0, born: epoch }
+    Version { epoch, counter: number % 8, writer, step: 0, born: Birth::new(epoch) }
 }
 
 fn attributes(version: u64, object: &Object) -> Attributes {

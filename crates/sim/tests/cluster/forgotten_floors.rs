@@ -11,7 +11,7 @@ use cairn_sim::cluster::machinery::{Message, executor::sleep, trace};
 use cairn_sim::cluster::{
     Crash, Files, Layout, Machine, Value, Workload, ms, until, until_nothing,
 };
-use cairn_store::{Handle, Version};
+use cairn_store::{Birth, Handle, Version};
 
 use crate::full_disks::fill;
 use crate::handing_over::{places_of, scraps_at};
@@ -674,7 +674,7 @@ async fn leave_one_key(stage: &Stage, node: NodeId) {
     let (key, epoch) = (stage.store_key("unreached"), stage.map().epoch().0);
     let machine = stage.machine(node);
     let leave_one = machine.perform(async move |host| {
-        let version = Version { epoch, born: epoch, ..Version::default() };
+        let version = Version { epoch, born: Birth::new(epoch), ..Version::default() };
         host.replicas()[0].store.delete(key, version).await.expect("it has room");
     });
     leave_one.await;

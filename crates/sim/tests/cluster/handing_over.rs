@@ -8,7 +8,7 @@ use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Drive, Message, trace};
 use cairn_sim::cluster::{Cut, Layout, Workload, ms, until, until_nothing};
-use cairn_store::{Key, Version};
+use cairn_store::{Birth, Key, Version};
 
 use crate::answered_writes::{expect_for_good, fail_a_put};
 use crate::full_disks::{fill, unfill};
@@ -103,7 +103,7 @@ fn a_disk_hands_over_and_forgets_the_keys_of_a_partition_that_the_map_never_gave
         stage.add_newcomer().await?;
         let (machine, key) = (stage.machine(D), stage.store_key("stray"));
         let (store, epoch) = (machine.replicas()[0].store.clone(), stage.map().epoch().0);
-        let version = Version { epoch, born: epoch, counter: 1, ..Version::default() };
+        let version = Version { epoch, born: Birth::new(epoch), counter: 1, ..Version::default() };
         store.delete(key.clone(), version).await.expect("it has room");
         until_nothing(async || {
             let kept = store.stat(key.clone()).await.expect("it is well");

@@ -14,14 +14,16 @@ use crate::clocks::put_ahead;
 use crate::full_disks::{fill, unfill};
 use crate::stage::*;
 
-fn old_version([epoch, counter, writer, step, born]: [u64; 5]) -> Version {
-    Version { epoch, counter, writer, step, born }
-}
-
 pub fn old_stamp(note: StampNote) -> Version {
     let StampNote { count, landmark, notes_floors_since, notes_acceptances } = note;
     let since = notes_floors_since.map_or(0, |it| it.0);
-    old_version([landmark.epoch.0, count, landmark.digest_bits(), notes_acceptances.into(), since])
+    Version::from_words([
+        landmark.epoch.0,
+        count,
+        landmark.digest_bits(),
+        notes_acceptances.into(),
+        since,
+    ])
 }
 
 fn old_floor_note(FloorNote { sequence, standing }: FloorNote) -> [u64; 5] {
@@ -50,17 +52,17 @@ where
 
 /// Leaves the notes of `store` as d2576b7 would have.
 async fn revert_all(store: &Handle) -> Result<(), Error> {
-    let at = |epoch: Epoch| old_version([epoch.0, 0, 0, 0, 0]);
+    let at = |epoch: Epoch| Version::from_words([epoch.0, 0, 0, 0, 0]);
     let date = |it: DeletedDate| [it.sequence, it.date_s, it.object, it.bucket, it.bound_s];
     let vow = |it: Vow| [it.landmark.epoch.0, 0, it.landmark.digest_bits(), 0, 0];
     revert(store, |CatalogPiece| Version::default()).await?;
-    revert(store, |it| old_version(date(it))).await?;
+    revert(store, |it| Version::from_words(date(it))).await?;
     revert(store, |FloorRise(epoch)| at(epoch)).await?;
-    revert(store, |it| old_version(old_floor_note(it))).await?;
+    revert(store, |it| Version::from_words(old_floor_note(it))).await?;
     revert(store, |Heard(epoch)| at(epoch)).await?;
     revert(store, |KnownNode| Version::default()).await?;
-    revert(store, |ScrubOpenings(count)| old_version([0, count, 0, 0, 0])).await?;
-    revert(store, |it| old_version(vow(it))).await?;
+    revert(store, |ScrubOpenings(count)| Version::from_words([0, count, 0, 0, 0])).await?;
+    revert(store, |it| Version::from_words(vow(it))).await?;
     revert(store, old_stamp).await
 }
 
@@ -139,7 +141,7 @@ fn every_note_is_converted_on_a_full_disk_though_the_power_fails_meanwhile() {
 fn a_note_that_this_build_cannot_read_keeps_its_disk_closed_and_whole() {
     holds(async |stage| {
         let (disk, image) = (stage.disk(A).id, stage.snapshot(A));
-        let later = old_version([u64::MAX, 0, 0, 0, 0]);
+        let later = Version::from_words([u64::MAX, 0, 0, 0, 0]);
         on_disk(&stage, A, async move |it| {
             it.put_note(StampNote::key(&()), later, "".into()).await
         })

@@ -198,7 +198,7 @@ fn members_pool_the_blocks_of_a_salvaged_value_whatever_its_born() {
             let metadata =
                 reader.read(span).await.expect("it is good").metadata.unwrap_or_default();
             let (version, attributes) =
-                (old.reborn_in(old.born + 1), object.expect("it is a value").attributes);
+                (old.reborn_in(old.born_in() + 1), object.expect("it is a value").attributes);
             let header = Header { key: key.clone(), version, attributes, metadata };
             store.link(header, vec![(key.clone(), old)]).await.expect("it has room");
         }

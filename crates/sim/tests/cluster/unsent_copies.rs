@@ -301,7 +301,7 @@ fn a_disk_asks_for_the_seal_that_lets_a_rotten_failed_put_go() {
             if is_lost {
                 stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
             }
-            let born = failed_put_at_a(&stage).expect("A is away").version.born;
+            let born = failed_put_at_a(&stage).expect("A is away").version.born_in();
             let seal = || stage.map().partition(PARTITION).expect("there is one").seal;
             drop(away);
             until("A keeps its copy", || trace::counted("unreadable-copy-kept") > 0).await?;

@@ -7,8 +7,8 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use cairn_disk::{Device, Priority};
 use cairn_store::{
-    Attributes, BLOCK_BYTES, Block, Config, Geometry, Handle, Header, Key, Label, Span, Start,
-    Version,
+    Attributes, BLOCK_BYTES, Birth, Block, Config, Geometry, Handle, Header, Key, Label, Span,
+    Start, Version,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::{Rng, SeedableRng};
@@ -63,7 +63,13 @@ pub fn header(object: u64, counter: u64) -> Header {
     let hash = xxh3_128(&(object ^ counter << 40).to_be_bytes());
     Header {
         key: key(object),
-        version: Version { epoch: 1000, counter, writer: hash as u64, step: 0, born: 1000 },
+        version: Version {
+            epoch: 1000,
+            counter,
+            writer: hash as u64,
+            step: 0,
+            born: Birth::new(1000),
+        },
         attributes: Attributes {
             etag: hash.to_le_bytes(),
             parts: 0,

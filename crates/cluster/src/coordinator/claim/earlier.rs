@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cairn_map::{Epoch, Rule};
-use cairn_store::{Key, Stat, Version};
+use cairn_store::{Birth, Key, Stat, Version};
 
 use super::head::{Head, Replaced};
 use super::veto::is_multipart;
@@ -152,7 +152,9 @@ impl Proposer<'_> {
                 && (self.coordinator.node.peek_map())
                     .precedes_accepted_doubt(route.partition, Epoch(write.version.epoch));
             let may_expire = is_absent && !is_given_up;
-            if holding.is_some_and(|stat| stat.version >= Version { born: 0, ..write.version }) {
+            if holding
+                .is_some_and(|stat| stat.version >= Version { born: Birth::MIN, ..write.version })
+            {
                 let is_damaged = holding.is_some_and(|stat| stat.is_damaged());
                 if is_damaged { Progress::Damaged } else { Progress::Done }
             } else if may_expire && write.version.epoch < route.floor.0 && obeys(Rule::ClaimsExpire)

@@ -132,12 +132,13 @@ pub(crate) fn ends_upload_before(claim: &Stat, epoch: Epoch) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use cairn_store::ObjectStat;
+    use cairn_store::{Birth, ObjectStat};
 
     use super::*;
     use crate::coordinator::claim::Write;
 
-    const BALLOT: Version = Version { epoch: 9, counter: 1, writer: 2, step: 0, born: 9 };
+    const BALLOT: Version =
+        Version { epoch: 9, counter: 1, writer: 2, step: 0, born: Birth::new(9) };
     const UPLOAD: UploadId = UploadId(u128::MAX);
 
     fn entry(attributes: Attributes, size_bytes: u64) -> Stat {

@@ -169,7 +169,7 @@ impl Proposer<'_> {
 
 #[cfg(test)]
 mod tests {
-    use cairn_store::ObjectStat;
+    use cairn_store::{Birth, ObjectStat};
 
     use super::*;
     use crate::key::Kind;
@@ -180,7 +180,7 @@ mod tests {
         let stat = |counter, step, born, parts| {
             let attributes = Attributes { parts, ..Attributes::default() };
             let object = ObjectStat { size_bytes: 1, attributes, damaged: false, position: 0 };
-            let version = Version { epoch: 3, counter, writer: 9, step, born };
+            let version = Version { epoch: 3, counter, writer: 9, step, born: Birth::new(born) };
             Stat { version, object: Some(object) }
         };
         let (old, ballot) = (stat(10, 0, 3, 1), Some(stat(0, 0, 3, 0)));

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use cairn_cluster::read_label;
 use cairn_map::DiskId;
-use cairn_store::{Key, Stat, Version};
+use cairn_store::{Birth, Key, Stat, Version};
 
 use crate::cluster::machinery::{Contents, Drive};
 use crate::cluster::{Machine, World};
@@ -19,7 +19,7 @@ use crate::cluster::{Machine, World};
 /// Stands for a write that only drives which had been harmed can have flushed, where no autopsy
 /// finds it.
 pub(super) const UNSEEN: Version =
-    Version { epoch: u64::MAX, counter: 0, writer: 0, step: 0, born: 0 };
+    Version { epoch: u64::MAX, counter: 0, writer: 0, step: 0, born: Birth::MIN };
 
 /// The past of one key on all drives.
 pub(super) struct Copies(pub Vec<Timeline>);

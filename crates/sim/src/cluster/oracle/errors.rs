@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use cairn_cluster::Operation;
 use cairn_cluster::key::{self, Kind};
 use cairn_map::{Bucket, Change, Disk, Epoch, Map, Partition, PartitionId};
-use cairn_store::{Key, Stat, Version};
+use cairn_store::{Birth, Key, Stat, Version};
 
 use super::Excuse;
 use super::copies::{Copies, State, Timeline};
@@ -187,7 +187,8 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
 
 /// Whether the acknowledged `version` is a delete, or may have been deleted or given up.
 fn may_be_gone(world: &World, key: &Key, version: Version) -> bool {
-    let deletes_it = |it: Stat| it.object.is_none() && it.version >= Version { born: 0, ..version };
+    let deletes_it =
+        |it: Stat| it.object.is_none() && it.version >= Version { born: Birth::MIN, ..version };
     // A conditional write has the epoch of what it replaced.
     may_have_been_given_up(world, key, Version { epoch: version.born_in(), ..version })
         || Copies::of(world, key).entries(executor::now()).any(deletes_it)

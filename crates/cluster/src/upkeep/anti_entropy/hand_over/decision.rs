@@ -202,7 +202,7 @@ pub(super) fn is_later_conditional(version: Version, earlier: Version) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use cairn_store::ObjectStat;
+    use cairn_store::{Birth, ObjectStat};
 
     use super::Bucket::{IsRemoved, IsRevived, MayBeRevived};
     use super::Glance::{MayGo, Stays, Unsure};
@@ -211,7 +211,10 @@ mod tests {
 
     /// Ours is always of epoch 5.
     fn tombstone(epoch: u64) -> Stat {
-        Stat { version: Version { epoch, born: epoch, ..Version::default() }, object: None }
+        Stat {
+            version: Version { epoch, born: Birth::new(epoch), ..Version::default() },
+            object: None,
+        }
     }
 
     fn object(epoch: u64, damaged: bool) -> Stat {
@@ -226,7 +229,7 @@ mod tests {
 
     /// It has replaced a value of epoch 4, after ours was born.
     fn conditional() -> Stat {
-        Stat { version: Version { step: 1, born: 6, ..value(4).version }, ..value(4) }
+        Stat { version: Version { step: 1, born: Birth::new(6), ..value(4).version }, ..value(4) }
     }
 
     fn young(role: Role) -> Standing {
