@@ -71,6 +71,7 @@ impl Checksum {
             copys_trail: table,
             leaps: value,
             acceptances: table,
+            is_never_restored: value,
         }
         Self(sum.total.to_le_bytes())
     }

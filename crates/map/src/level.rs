@@ -151,6 +151,7 @@ impl Change {
             | Self::CallNode { .. }
             | Self::HandedOver { .. }
             | Self::Reinstate { .. }
+            | Self::SetNeverRestored { .. }
             | Self::RaiseLevel { .. } => Level::FIRST,
             Self::Configure { setting, .. } => setting.level(),
             // It brings the level of its entry back with it.

@@ -9,6 +9,8 @@ mod configuration;
 mod dev;
 mod disks;
 mod etcd;
+mod etcd_settings;
+mod first_release;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;
@@ -16,6 +18,7 @@ mod inspection;
 mod jobs;
 mod logs;
 mod membership;
+mod never_restored;
 mod recovery;
 mod runbook;
 mod secrets;
