@@ -29,6 +29,11 @@ macro_rules! notes {
         }
 
         #[test]
+        fn notes_have_the_bytes_of_their_samples() {
+            cairn_samples::Samples::default()$(.of::<$note>())*.check("notes");
+        }
+
+        #[test]
         fn no_key_can_be_of_two_kinds() {
             let kinds = [$(($note::PREFIX, stringify!($name) != "()")),*];
             for (prefix, has_names) in kinds {
