@@ -96,9 +96,27 @@ impl FromTombstone for ScrubOpenings {
     }
 }
 
+impl FromTombstone for TimelineBlock {
+    fn from_tombstone(_: Version) -> Option<Self> {
+        None
+    }
+}
+
+impl FromTombstone for TimelineOpening {
+    fn from_tombstone(_: Version) -> Option<Self> {
+        None
+    }
+}
+
+impl FromTombstone for TimelineSkip {
+    fn from_tombstone(_: Version) -> Option<Self> {
+        None
+    }
+}
+
 impl FromTombstone for Vow {
     fn from_tombstone(version: Version) -> Option<Self> {
-        Some(Self { landmark: landmark(version) })
+        Some(Self { landmark: landmark(version), blocks: 0 })
     }
 }
 

@@ -4,7 +4,7 @@
 //! only at its end.
 
 use bytes::Bytes;
-use cairn_map::{Epoch, Landmark, PartitionId};
+use cairn_map::{DigestBlock, Epoch, Landmark, PartitionId};
 use cairn_store::{Error, Handle};
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +53,10 @@ notes! {
     Heard          b"heard"      (),                  |it| (it.0.0, 0);
     KnownNode      b"nodes/"     String,              |_| (0, 0);
     ScrubOpenings  b"scrub"      (),                  |it| (0, it.0);
-    Vow            b"vow"        (),                  |it| (it.landmark.epoch.0, 0);
+    TimelineBlock  b"timeline/b" u64,                 |it| (it.last.0, 0);
+    TimelineOpening b"timeline/o" u64,                |it| (it.at.epoch.0, it.number);
+    TimelineSkip   b"timeline/s" u64,                 |it| (it.end.0, 0);
+    Vow            b"vow"        (),                  |it| (it.landmark.epoch.0, it.blocks);
     // Last, as it shows that the others have been converted.
     StampNote      b"stamp"      (),                  |it| (it.landmark.epoch.0, it.count);
 }
@@ -125,6 +128,33 @@ pub struct ScrubOpenings(pub u64);
 pub struct Vow {
     /// The disk opens under no map that lacks it.
     pub landmark: Landmark,
+    /// How many [blocks](TimelineBlock) have been begun. An earlier release began none.
+    pub blocks: u64,
+}
+
+/// The digests of some epochs before the [`Vow`]. Its name is a slot, and those are used in turn.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineBlock {
+    /// The last epoch that it has.
+    pub last: Epoch,
+    /// One for each epoch of the block.
+    pub digests: DigestBlock,
+}
+
+/// An epoch before the [`Vow`] in which a disk opened. Its name is a slot too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineOpening {
+    /// Counts such epochs.
+    pub number: u64,
+    /// The epoch.
+    pub at: Landmark,
+}
+
+/// Epochs before the [`Vow`] that its history has skipped. Its name is the first of them.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineSkip {
+    /// The one after the last.
+    pub end: Epoch,
 }
 
 /// The count that shows whether the disk has been rolled back (`upkeep/disk/stamp.rs`).

@@ -277,6 +277,18 @@ impl FloorNotes {
         Ok(Floors { partition_count: table.partition_count, floors, presumed })
     }
 
+    /// All the floors that the disk has settled.
+    pub async fn settled(&self, map: &Map) -> Result<Floors, Error> {
+        let table = self.table(map.partition_count()).await?.read();
+        let settled = |(&piece, note): (_, &Standing)| match *note {
+            Standing::Settled(floor) => Some((piece, floor)),
+            _ => None,
+        };
+        let (floors, presumed) =
+            (table.notes.iter().filter_map(settled).collect(), BTreeSet::new());
+        Ok(Floors { partition_count: table.partition_count, floors, presumed })
+    }
+
     /// What gives the version under which the disk is to store a copy of a value.
     pub async fn judge(&self, key: &Key, version: Version) -> Result<impl Fn() -> Version, Error> {
         let (rebuilt_at, count) = {

@@ -26,6 +26,10 @@ pub fn old_stamp(note: StampNote) -> Version {
     ])
 }
 
+pub fn old_vow(Vow { landmark, .. }: Vow) -> Version {
+    Version::from_words([landmark.epoch.0, 0, landmark.digest_bits(), 0, 0])
+}
+
 fn old_floor_note(FloorNote { sequence, standing }: FloorNote) -> [u64; 5] {
     match standing {
         Standing::Kept => [sequence, 0, 0, 1, sequence],
@@ -54,7 +58,6 @@ where
 async fn revert_all(store: &Handle) -> Result<(), Error> {
     let at = |epoch: Epoch| Version::from_words([epoch.0, 0, 0, 0, 0]);
     let date = |it: DeletedDate| [it.sequence, it.date_s, it.object, it.bucket, it.bound_s];
-    let vow = |it: Vow| [it.landmark.epoch.0, 0, it.landmark.digest_bits(), 0, 0];
     revert(store, |CatalogPiece| Version::default()).await?;
     revert(store, |it| Version::from_words(date(it))).await?;
     revert(store, |FloorRise(epoch)| at(epoch)).await?;
@@ -62,7 +65,10 @@ async fn revert_all(store: &Handle) -> Result<(), Error> {
     revert(store, |Heard(epoch)| at(epoch)).await?;
     revert(store, |KnownNode| Version::default()).await?;
     revert(store, |ScrubOpenings(count)| Version::from_words([0, count, 0, 0, 0])).await?;
-    revert(store, |it| Version::from_words(vow(it))).await?;
+    let vow = notes::read::<Vow>(store).await?.expect("it has one");
+    notes::forget::<Vow>(store, &()).await?;
+    notes::write(store, &(), &Vow { blocks: 0, ..vow }).await?;
+    revert(store, old_vow).await?;
     revert(store, old_stamp).await
 }
 
