@@ -45,20 +45,20 @@ macro_rules! notes {
 }
 
 notes! {
-    // Kind        Prefix        Name                 Rank
-    CatalogPiece   b"catalog/"   Bytes,               |_| (0, 0);
-    DeletedDate    b"deleted/"   u16,                 |it| (it.sequence, 0);
-    FloorRise      b"floor"      (),                  |it| (it.0.0, 0);
-    FloorNote      b"floors/"    (u32, PartitionId),  |it| (it.sequence, 0);
-    Heard          b"heard"      (),                  |it| (it.0.0, 0);
-    KnownNode      b"nodes/"     String,              |_| (0, 0);
-    ScrubOpenings  b"scrub"      (),                  |it| (0, it.0);
-    TimelineBlock  b"timeline/b" u64,                 |it| (it.last.0, 0);
-    TimelineOpening b"timeline/o" u64,                |it| (it.at.epoch.0, it.number);
-    TimelineSkip   b"timeline/s" u64,                 |it| (it.end.0, 0);
-    Vow            b"vow"        (),                  |it| (it.landmark.epoch.0, it.blocks);
+    // Kind          Prefix         Name                 Rank
+    CatalogPiece     b"catalog/"    Bytes,               |_| (0, 0);
+    DeletedDate      b"deleted/"    u16,                 |it| (it.sequence, 0);
+    FloorRise        b"floor"       (),                  |it| (it.0.0, 0);
+    FloorNote        b"floors/"     (u32, PartitionId),  |it| (it.sequence, 0);
+    Heard            b"heard"       (),                  |it| (it.0.0, 0);
+    KnownNode        b"nodes/"      String,              |_| (0, 0);
+    ScrubOpenings    b"scrub"       (),                  |it| (0, it.0);
+    TimelineBlock    b"timeline/b"  u64,                 |it| (it.last.0, 0);
+    TimelineOpening  b"timeline/o"  u64,                 |it| (it.at.epoch.0, it.number);
+    TimelineSkip     b"timeline/s"  u64,                 |it| (it.end.0, 0);
+    Vow              b"vow"         (),                  |it| (it.landmark.epoch.0, it.blocks);
     // Last, as it shows that the others have been converted.
-    StampNote      b"stamp"      (),                  |it| (it.landmark.epoch.0, it.count);
+    StampNote        b"stamp"       (),                  |it| (it.landmark.epoch.0, it.count);
 }
 
 /// Its name is an entry of the catalog, or a piece of one (`restore/catalog_names.rs`).

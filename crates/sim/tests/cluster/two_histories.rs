@@ -10,7 +10,6 @@ use cairn_map::{Change, NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Value, ms, until, until_nothing};
-use cairn_store::Version;
 
 use crate::clocks::set_clock;
 use crate::old_copies::delete_without_trace;
