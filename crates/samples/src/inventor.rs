@@ -89,7 +89,15 @@ impl de::Deserializer<'static> for &mut Inventor {
         deserialize_unit visit_unit() "()",
     }
 
-    serde::forward_to_deserialize_any! { <V: Visitor<'static>> i8 i16 f32 f64 char unit_struct identifier ignored_any }
+    fn deserialize_unit_struct<V: Visitor<'static>>(
+        self,
+        _: &'static str,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
+        self.deserialize_unit(visitor)
+    }
+
+    serde::forward_to_deserialize_any! { <V: Visitor<'static>> i8 i16 f32 f64 char identifier ignored_any }
 
     fn deserialize_any<V: Visitor<'static>>(self, _: V) -> Result<V::Value, Error> {
         Err(de::Error::custom(format!("no value can be made up after {}", self.description)))
