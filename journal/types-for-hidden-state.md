@@ -46,4 +46,5 @@ would have stopped doing so in silence. With a type of its own, every comparison
 ## Checks
 
 The store's simulator writes notes, notes over their own tombstones, and objects with extensions. The seeds that once failed are replayed without these, so that they run as they did.
-`old_notes.rs` turns every note of a full disk back into a tombstone, and cuts the power while it converts.
+`old_notes.rs` turns every note of a full disk back into a tombstone, and cuts the power while it converts. It fails without the rule for equal versions.
+It passes if notes are admitted as tombstones are, so `sim/tests/store/notes.rs` was added for that.
