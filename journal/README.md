@@ -123,6 +123,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Modelling the protocol](modelling-the-protocol.md) | One key is searched exhaustively, with the real map. It **later** proved too lenient about [failed writes](a-write-that-is-answered-is-over.md), and its promotions are [gone](keeping-the-last-copy.md). |
 | [Can the store's tests fail?](can-the-store-tests-fail.md) | Leaving out each dependency is caught, and mutants showed a hole in the tests of recovery. **Later** five more waits [got such tests](what-the-stores-oracle-excused.md#the-five-waits). |
 | [What the store's oracle excused](what-the-stores-oracle-excused.md) | Each error now needs its cause. That uncovered two ways in which passing read errors lost data. |
+| [Attacking the rule for two histories](attacking-histories.md) | A second rebuild made an innocent disk diverge, and a running hand-over escaped the rule. |
 | [Attacking the store](attacking-the-store.md) | Forged disks found panics and a hang. Real kills found nothing. |
 | [Fifteen planted bugs](fifteen-planted-bugs.md) | The tests caught eight. Each of the other seven now has a test. |
 | [Checking histories](checking-histories.md) | Porcupine judges, after all that cannot change the verdict is left out. Its leniency to failed writes was **later** [ended](checking-conditional-writes.md). |
@@ -133,6 +134,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Why the rebuild tests seemed to hang](why-the-rebuild-tests-seemed-to-hang.md) | The oracle read a disk's whole past for each entry, and the tests ran 700 simulations at once. |
 | [A table of key kinds](a-table-of-key-kinds.md) | One grid says how the protocol treats each kind, and a key of an unknown kind holds its disk. |
 | [A home for a bucket's settings](a-home-for-bucket-settings.md) | After a restore each setting is either off or has its last value, which every disk keeps. |
+| [Types for hidden state](types-for-hidden-state.md) | Notes are entries with a typed value, converted in place. A claim's fields are in an extension. Disk format 4. |
 | [Requests wait for shared rounds](waiting-clients-keep-the-cluster-down.md) | Waiting clients kept a cluster down after a power cut. Work on all nodes now runs apart from requests, at a bounded rate. |
 | [A cluster that is never restored](a-power-cut-needs-no-operator.md) | An operator can vouch beforehand, and the cluster then starts with most nodes. etcd's Raft index shows a restored snapshot. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |

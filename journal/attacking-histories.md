@@ -50,9 +50,9 @@ A delta over 32 KiB goes to etcd in pieces of 64 KiB, so its limit on a request 
 
 ## What is left
 
-**The members and etcd go back with their memory.** This now has its test. In one run the members take a put, are then cut off and replaced, and their successors take a second. In the other the second comes first, and members and etcd go back to just before the members' put, which changes no map.
-If etcd then goes back in the first run too, to the same moment, and the members to just after their put, every disk and map has the same bytes in both. No order is right in both.
-Nor is a fork of the map needed: with etcd lost at that moment, the first run is an ordinary one in which lost disks return, and an error there would stop every rebuild that finds a member behind.
+**The members and etcd go back with their memory.** This now has its test. In one run the members take a put, and are then cut off and replaced. Their successors take a second put, and etcd is lost.
+In the other, the members are replaced first, and the second put is taken. They and etcd then go back to before that, they take their put, which changes no map, and etcd is lost.
+But for the clocks, every disk and folder has the same bytes in both, and no order is right in both. Nothing is restored in the first run, so an error in both would be an error whenever a disk that was away returns with an older value.
 
 **A disk that cannot show its timeline is merged unchecked.** One that has not opened since the upgrade has none. To refuse all such disks would make an upgrade fail if etcd is lost before they have all opened.
 One whose stamp is unreadable hands over as a damaged disk. To keep it closed would cost its last copies after any rebuild. That could be narrowed by reading the timeline without the stamp, which was not built.
