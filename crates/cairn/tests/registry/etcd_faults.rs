@@ -109,9 +109,11 @@ async fn a_run_outlasts_a_rolling_restart_but_no_restart_of_all_members_and_no_r
         assert_eq!(check().await, run);
     }
     // The first of these only restarts it.
-    for fault in [EtcdCluster::back_up, EtcdCluster::restore, EtcdCluster::restore_snapshot] {
+    let faults = [EtcdCluster::back_up, EtcdCluster::restore, EtcdCluster::restore_snapshot];
+    for (fault, shows) in faults.into_iter().zip([false, false, true]) {
         etcd.save_snapshot();
         fault(&mut etcd);
+        assert_eq!(check().await.shows_restore, shows);
         run = expect_a_new_run(&*client(&etcd), run).await;
     }
 }

@@ -97,6 +97,23 @@ fn two_members_serve_reads_without_the_registry_only_while_the_word_stands() {
     });
 }
 
+/// The reader is cut off while the word is taken back, and can then learn that only from the members.
+#[test]
+fn a_node_that_missed_the_taking_back_of_the_word_does_not_read_by_it() {
+    holds_with(never_restored, async |stage| {
+        let value = value(&stage).await;
+        let away = stage.isolate(READER);
+        assert_eq!(stage.operate(WRITER, Operation::SetNeverRestored(false)).await, Ok(()));
+        sleep(ms(500)).await;
+        let cuts = (stage.isolate(A), stage.isolate(REGISTRY));
+        drop(away);
+        let found = stage.client(READER).hanging_up_after(ms(3000)).get(KEY).await;
+        assert_eq!(found.ok(), None);
+        drop(cuts);
+        expect_service(&stage, value).await
+    });
+}
+
 #[test]
 fn the_word_can_be_given_while_nodes_wait() {
     holds(async |stage| {
