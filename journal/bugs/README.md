@@ -57,7 +57,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [On a sparse file, a spell of failing reads makes garbage collection destroy good objects](failing-reads-under-a-sparse-file.md) | fixed |
 | [A lost disk stops handing over at an unreadable leaf of its index, and is formatted with good keys on it](hand-over-stops-at-a-lost-leaf.md) | fixed |
 | [A rebuild from old folders erases a partition whose members have all been replaced since](members-that-left-after-the-backup.md) | fixed |
-| [A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever](rotten-failed-put-after-a-power-cut.md) | fixed |
+| [A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever](rotten-failed-put-after-a-power-cut.md) | **partly fixed** |
 | [In a partition that is in doubt, an acknowledged put that rots is taken for a failed one and deleted](rotten-put-in-a-doubt.md) | fixed |
 | [A rename deletes the only copy when a long copy fails after its early `200`](a-failed-long-copy-looks-like-a-success.md) | fixed |
 | [Behind a proxy that speaks HTTP/1.0, a node that is killed during a long copy seems to acknowledge it](a-cut-long-copy-looks-complete-over-http-1-0.md) | fixed |

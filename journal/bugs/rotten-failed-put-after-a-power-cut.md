@@ -1,6 +1,6 @@
 # A failed put rots, all nodes lose power, and the acknowledged value answers with an error for ever
 
-Kind: lost data. Status: fixed. Found by: the review of commit 13e223f.
+Kind: lost data. Status: partly fixed. Found by: the review of commit 13e223f.
 
 ## How it showed
 
@@ -25,3 +25,10 @@ None in speed. If two whole machines are restored to a moment after their last r
 If one member has crashed and the other is behind, the put may have been acknowledged, and the answer is still an error with the value before salvaged.
 
 Attacked: only read. Nothing new was found. With one member crashed and the other behind, the error remains.
+
+## What is left
+
+That last case, and [a later check](../attacking-cold-starts-and-upgrades.md#the-check-of-the-promises) met it on real processes. A member that stalls for a second is behind until its next round.
+In a run that looks the same, the put was acknowledged by its holder and by the member that crashed, which then lost it unnoticed. There the value before is a wrong answer, so both runs get the error.
+
+`known_issue_a_failed_put_that_rots_hides_the_value_before_if_one_member_was_behind`
