@@ -21,7 +21,7 @@ from xml.etree import ElementTree
 
 from intruders import Key
 from operations import OWNER, cors
-from support import CLUSTER, KIB, MIB, BucketTest, client_without_retries, memory_growth
+from support import CLUSTER, KIB, MIB, BucketTest, client_without_retries, damage, memory_growth
 from wire import Answer, Form, Request, Signed, ask_admin, metric
 
 NODE = CLUSTER["nodes"][0]
@@ -55,20 +55,6 @@ def evictions(port, resource):
 def long_name(number):
     """The longest key. XML writes each of its quotation marks as six bytes."""
     return f"{number:04}" + '"' * 1020
-
-
-def damage(path, mark):
-    """Changes every `mark` in a sparse file."""
-    with open(path, "r+b", buffering=0) as disk:
-        end = 0
-        # Seeking fails after the last data.
-        with contextlib.suppress(OSError):
-            while True:
-                start = disk.seek(end, os.SEEK_DATA)
-                end = disk.seek(start, os.SEEK_HOLE)
-                data = os.pread(disk.fileno(), end - start, start)
-                for run in re.finditer(b"(?:%s)+" % re.escape(mark), data):
-                    os.pwrite(disk.fileno(), bytes(len(run[0])), start + run.start())
 
 
 def is_at_a_standstill():

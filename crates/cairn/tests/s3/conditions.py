@@ -30,7 +30,8 @@ class ConditionalWrite:
         self.put("key", b"old")
         for named in OLD, f"W/{OLD}", OLD.strip('"'):
             self.assert_unmet("PreconditionFailed", "key", IfNoneMatch=named)
-        self.assert_fails("InvalidArgument", self.write, "key", b"never", IfNoneMatch='"*"')
+        for garbled in '"*"', "%2A", '""', ",", f"{OTHER} {OLD}", OLD.replace('"', "&quot;"):
+            self.assert_fails("InvalidArgument", self.write, "key", b"never", IfNoneMatch=garbled)
         self.assert_holds("key", b"old")
         self.write("key", b"new", IfNoneMatch=OTHER)
         self.assert_holds("key", b"new")

@@ -1,6 +1,7 @@
 """The ways in which ordinary clients ask, and the fields that they look for in an answer."""
 
 import email.utils
+import gzip
 import re
 from xml.etree import ElementTree
 
@@ -179,6 +180,19 @@ class Bodies(Test):
         self.assertEqual(cut.send(len(cut.body) - 5).outcome, (400, "IncompleteBody"))
         self.assertEqual(self.in_http_chunks(bytes(16 * MIB + 1)).send().outcome, (411, "MissingContentLength"))
         self.assert_holds("key", b"short")
+
+    def test_no_other_coding_of_the_transfer_is_stored_as_the_object(self):
+        request = self.in_http_chunks(gzip.compress(b"new"))
+        request.headers["Transfer-Encoding"] = "gzip, chunked"
+        self.assertEqual(request.send().outcome, (501, "NotImplemented"))
+        self.assert_holds("key", b"value")
+
+    def test_no_checksum_in_a_trailer_of_http_is_dropped(self):
+        for trailer, status, held in (b"x-amz-checksum-crc32", 501, b"value"), (b"x-trace", 200, b"new"):
+            request = self.in_http_chunks(b"new")
+            request.body = request.body[:-2] + trailer + b": AQIDBA==\r\n\r\n"
+            self.assertEqual(request.send().status, status)
+            self.assert_holds("key", held)
 
     def test_a_body_may_be_called_aws_chunked_if_it_cannot_be_taken_for_chunks(self):
         called = {"Content-Encoding": "gzip, aws-chunked"}

@@ -51,6 +51,9 @@ class PassedOver(WithObject):
             ("DELETE", "/key?invented-next-year"),
             ("DELETE", "/key?policy=1"),
             ("DELETE", "?uploadId=1"),
+            ("DELETE", "/key?UploadId=1"),
+            ("DELETE", "/key?VersionId=1"),
+            ("PUT", "/key?partnumber=1&uploadid=1"),
         ]:
             self.assertEqual(Signed(method, f"/{self.bucket}{target}").send().outcome, REFUSED)
         self.assert_holds("key", b"value")

@@ -5,6 +5,7 @@
 mod date_marks;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod rotten_tags;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -215,6 +216,11 @@ fn extras_are_passed_over_unless_something_hangs_on_them() {
 #[test]
 fn ordinary_clients_are_understood_and_find_the_fields_that_they_expect() {
     run("dialects", &cluster(&[]));
+}
+
+#[test]
+fn outside_us_east_1_a_bucket_is_created_only_once() {
+    run("regions", &cluster(&["--set", "s3.region=eu-west-1"]));
 }
 
 #[test]

@@ -5,6 +5,7 @@ import contextlib
 import hashlib
 import json
 import os
+import re
 import threading
 import time
 import unittest
@@ -75,6 +76,20 @@ def memory_growth():
     before, growth = [memory_bytes(node, "VmRSS") for node in CLUSTER["nodes"]], []
     yield growth
     growth += [memory_bytes(node, "VmHWM") - start for node, start in zip(CLUSTER["nodes"], before)]
+
+
+def damage(path, mark):
+    """Changes every `mark` in a sparse file."""
+    with open(path, "r+b", buffering=0) as disk:
+        end = 0
+        # Seeking fails after the last data.
+        with contextlib.suppress(OSError):
+            while True:
+                start = disk.seek(end, os.SEEK_DATA)
+                end = disk.seek(start, os.SEEK_HOLE)
+                data = os.pread(disk.fileno(), end - start, start)
+                for run in re.finditer(b"(?:%s)+" % re.escape(mark), data):
+                    os.pwrite(disk.fileno(), bytes(len(run[0])), start + run.start())
 
 
 class BucketTest(unittest.TestCase):

@@ -24,6 +24,8 @@ pub struct Object {
     pub info: ObjectInfo,
     /// As it was put.
     pub metadata: Bytes,
+    /// Whether `metadata` is from before a change of tags, of which no good copy is left.
+    pub has_outdated_tags: bool,
     /// The part of it that `body` gives.
     pub range: Range<u64>,
     /// The bytes, all of this one version.
@@ -71,7 +73,7 @@ impl Coordinator {
         let info = finding.certain(read.possibly_stale).ok()??;
         let is_current = pieces::is_retagged(finding.holding?, salvaged.body.value())
             && info.size_bytes == salvaged.info.size_bytes;
-        is_current.then_some(Object { info, ..salvaged })
+        is_current.then_some(Object { info, has_outdated_tags: true, ..salvaged })
     }
 
     /// The value before, if the key's own has no good copy and that one was kept.
@@ -128,7 +130,7 @@ impl Coordinator {
             let metadata = body.open().await?;
             body.fill().await?;
             body.secure().await?;
-            Ok(Object { info, metadata, range, body })
+            Ok(Object { info, metadata, has_outdated_tags: false, range, body })
         }
         .await)
     }
@@ -170,7 +172,7 @@ impl Coordinator {
             None => cached.map(|(_, contents)| body.accept(contents)).unwrap_or_default(),
         };
         body.reserve()?;
-        Ok(Object { info, metadata, range, body })
+        Ok(Object { info, metadata, has_outdated_tags: false, range, body })
     }
 
     /// What a key holds, without reading any disk.

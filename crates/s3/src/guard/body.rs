@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use hyper::HeaderMap;
 use hyper::body::{Body as _, Incoming};
-use hyper::header::CONTENT_LENGTH;
+use hyper::header::{CONTENT_LENGTH, HeaderValue, TRANSFER_ENCODING};
 use s3s::header::X_AMZ_DECODED_CONTENT_LENGTH;
 use s3s::{Body, S3Result, s3_error};
 
@@ -31,6 +31,11 @@ impl Guard {
         connection: &Arc<Connection>,
     ) -> S3Result<(Body, Option<Payload>)> {
         let stall_timeout = self.config.stall_timeout();
+        // `hyper` undoes only the chunks, so any other coding would be taken for the body itself.
+        let is_chunks = |coding: &HeaderValue| coding.as_bytes().eq_ignore_ascii_case(b"chunked");
+        if !headers.get_all(TRANSFER_ENCODING).iter().all(is_chunks) {
+            return Err(s3_error!(NotImplemented, "Transfer-Encoding can only be chunked"));
+        }
         match input {
             Input::Nothing | Input::Source if body.size_hint().lower() > 0 => {
                 Err(s3_error!(UnexpectedContent, "this operation takes no body"))

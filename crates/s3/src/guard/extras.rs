@@ -124,6 +124,8 @@ impl Operation {
             // S3 selects each new operation by a bare name. To a server that passes it over,
             // `PUT /bucket/key?renameObject` empties the object.
             _ if !self.is_read() && value.is_empty() && !name.starts_with("x-") => Verdict::Refused,
+            // `DELETE /bucket/key?UploadId=7` is not meant for the object.
+            _ if !self.is_read() && narrows_in_another_case(name) => Verdict::Refused,
             _ => Verdict::PassedOver,
         }
     }
@@ -208,6 +210,11 @@ fn is_condition(name: &str) -> bool {
     name.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("if-"))
 }
 
+/// Whether it would name a version, an upload or a part, but for the case of its letters.
+fn narrows_in_another_case(parameter: &str) -> bool {
+    ["partNumber", "uploadId", "versionId"].iter().any(|it| it.eq_ignore_ascii_case(parameter))
+}
+
 fn is_cursor(parameter: &str) -> bool {
     parameter.ends_with("marker") || ["continuation-token", "start-after"].contains(&parameter)
 }
@@ -221,7 +228,7 @@ pub fn has_meaning(parameter: &str) -> bool {
 }
 
 /// Whether a header may bear on what a request does, other than by being stored.
-fn is_significant(header: &str) -> bool {
+pub fn is_significant(header: &str) -> bool {
     is_extension(header)
         || header.starts_with("if-")
         || matches!(header, "content-md5" | "content-range" | "host" | "range")

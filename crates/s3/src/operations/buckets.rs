@@ -70,9 +70,11 @@ impl Operations {
                     "somebody else has a bucket of that name"
                 ));
             }
-            // A repeat asks for what already holds, unless it describes another bucket.
+            // A repeat asks for what already holds, unless it describes another bucket. In
+            // other regions S3 refuses it, and only that keeps OpenTofu from adopting the bucket.
             Some(found)
-                if found.allows(Some(key), Right::Owner)
+                if region == UNNAMED_REGION
+                    && found.allows(Some(key), Right::Owner)
                     && found.allows(None, Right::Read) == public_read
                     && grouping_depth.is_none_or(|depth| depth == found.grouping_depth) => {}
             _ => drop(created.or_s3_error()?),

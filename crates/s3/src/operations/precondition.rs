@@ -30,8 +30,7 @@ impl Precondition {
         Ok(Self {
             etags: sole(headers, IF_MATCH, |etags| Some(etags.into()))?,
             excluded_etags: sole(headers, IF_NONE_MATCH, |etags| {
-                // As an ETag, a `*` in quotes would match no object, and so protect none.
-                (etags == "*" || !etags.contains('*')).then(|| etags.into())
+                (etags == "*" || etags.split(',').all(could_be_an_etag)).then(|| etags.into())
             })?,
             size_bytes: sole(headers, X_AMZ_IF_MATCH_SIZE, |size| size.parse().ok())?,
             modified: sole(headers, X_AMZ_IF_MATCH_LAST_MODIFIED_TIME, text::date)?,
@@ -74,6 +73,12 @@ impl Precondition {
             && self.modified.is_some()
             && self.etags.as_ref().is_none_or(is_any)
     }
+}
+
+/// Other text, such as a `*` that was quoted or escaped, would match no object, and so protect none.
+fn could_be_an_etag(text: &str) -> bool {
+    let bare = text.trim().trim_start_matches("W/").trim_matches('"');
+    !bare.is_empty() && bare.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
 }
 
 /// A header that may be missing. One that cannot be read is refused, as to pass it over would make

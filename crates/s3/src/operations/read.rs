@@ -285,7 +285,7 @@ fn describe(
         Verdict::Failed => return Err(s3_error!(PreconditionFailed, "the object has changed")),
         Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
     }
-    if let Some(count) = tag_count {
+    if let Some(count) = tag_count.filter(|_| !object.has_outdated_tags) {
         headers.insert(X_AMZ_TAGGING_COUNT, count.into());
     }
     let span = to_read(range).clip(size_bytes);

@@ -5,14 +5,15 @@ pub mod form;
 mod hashing;
 mod verifier;
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
+use http_body_util::BodyStream;
+use hyper::body::{Frame, Incoming};
 use s3s::{S3Error, S3Result, s3_error};
 use tokio::time::{Instant, timeout_at};
 
@@ -20,6 +21,7 @@ use self::hashing::Hashing;
 pub use self::verifier::{Digests, Verifier};
 use crate::checksum::Algorithm;
 use crate::clients::{Charge, Connection, out_of_memory};
+use crate::guard::is_significant;
 
 /// A body up to this long is hashed where it is read. MD5 takes 2 µs a KiB, so a longer one would
 /// hold up the other requests on that thread for more than a quarter of a millisecond.
@@ -73,7 +75,18 @@ pub fn source_of(body: Incoming, connection: &Arc<Connection>) -> Source {
         true => out_of_memory(),
         false => s3_error!(IncompleteBody, "the connection ended before the body did"),
     };
-    body.into_data_stream().map_err(cut_short).boxed()
+    BodyStream::new(body).map_err(cut_short).and_then(|frame| ready(data_in(frame))).boxed()
+}
+
+/// HTTP's own trailers are neither signed nor read, so they must hold no checksum or condition.
+fn data_in(frame: Frame<Bytes>) -> S3Result<Bytes> {
+    if frame.trailers_ref().is_some_and(|it| it.keys().any(|name| is_significant(name.as_str()))) {
+        return Err(s3_error!(
+            NotImplemented,
+            "HTTP's trailers are not read; send a header, or the trailer of an aws-chunked body"
+        ));
+    }
+    Ok(frame.into_data().unwrap_or_default())
 }
 
 /// The answer to a client that stopped sending.
