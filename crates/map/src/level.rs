@@ -151,7 +151,10 @@ impl Change {
             | Self::CallNode { .. }
             | Self::HandedOver { .. }
             | Self::Reinstate { .. }
-            | Self::RaiseLevel { .. } => Level::FIRST,
+            | Self::SetNeverRestored { .. }
+            | Self::RaiseLevel { .. }
+            | Self::AdmitBranch { .. }
+            | Self::NoteDiverged { .. } => Level::FIRST,
             Self::Configure { setting, .. } => setting.level(),
             // It brings the level of its entry back with it.
             Self::Recall(_) => Level::FIRST,
