@@ -24,7 +24,7 @@ A disk keeps those of a removed bucket for as long as it has keys of it, as it d
 ## What it costs, and what it does not do
 
 - Every disk has every bucket's tags in its index, even if it is full, and reads them at each change of the catalog. One access key can have 16 MiB of settings, which
-  count five times against a disk's capacity. That is nothing on a real disk, but it is more than a full disk of a few GiB has in reserve. That case was not tested.
+  count five times against a disk's capacity. That is nothing on a real disk, but it is more than a full disk of a few GiB has in reserve. That [stopped whole clusters](attacking-the-front-door.md), so all kept settings together now have a limit.
 - A bucket that was removed, and comes back with a backup of the map, has the tags of that backup. The disks have dropped the later ones. It is in doubt anyway.
 - A change is answered when most nodes' disks have it. Versioning needs more: each disk must have flushed the entry before it takes a version.
 - The simulator's random runs change no settings, and did not before. A property test of the map and the scenes in `bucket_settings.rs` cover them.

@@ -22,9 +22,9 @@ Whatever is passed over is taken out of the request, so `s3s` cannot act on it. 
 - **`private` on a write into a public bucket is still accepted**, though it does not hold. It was documented, and s3cmd, s3fs and rclone can send it unasked. PutObjectAcl with `private` is a deliberate act, and is refused there.
 - **Settings that were never made** share three operations in the metrics (`GetBucketSetting` and so on). One for each would have added some 30 histograms.
 - **`x-amz-tagging-count`** comes from the metadata that a get has anyway. But 13e223f kept changed tags apart, and to look for those costs two more quorum reads. So metadata with tags now ends in a byte that says they are current. Older objects give no count, in place of a wrong one.
-  If every copy of a change of tags has rotted, a get still serves the object, and its count is then that from before the change.
+  If every copy of a change of tags has rotted, a get still serves the object, but gives no count. At first it gave [the earlier one](attacking-the-front-door.md).
 - **An upload in parts gets no default checksum**, though a put does. Its completion would have to read every part's record.
-- **A repeated CreateBucket succeeds in every region**, and not only in `us-east-1` as at Amazon. Amazon then resets the ACL. Cairn answers 409 if the ACL or the grouping depth differs.
+- **A repeated CreateBucket succeeds in `us-east-1`**, as at Amazon ([at first, in every region](attacking-the-front-door.md)). Amazon then resets the ACL. Cairn answers 409 if the ACL or the grouping depth differs.
 - **Tags inside CreateBucket are not built.** OpenTofu's provider gets `MalformedXML` for them, and goes on to set them with PutBucketTagging.
 
 ## Ceph's s3-tests

@@ -182,12 +182,14 @@ class Bodies(Test):
         self.assert_holds("key", b"short")
 
     def test_no_other_coding_of_the_transfer_is_stored_as_the_object(self):
+        self.put("key")
         request = self.in_http_chunks(gzip.compress(b"new"))
         request.headers["Transfer-Encoding"] = "gzip, chunked"
         self.assertEqual(request.send().outcome, (501, "NotImplemented"))
         self.assert_holds("key", b"value")
 
     def test_no_checksum_in_a_trailer_of_http_is_dropped(self):
+        self.put("key")
         for trailer, status, held in (b"x-amz-checksum-crc32", 501, b"value"), (b"x-trace", 200, b"new"):
             request = self.in_http_chunks(b"new")
             request.body = request.body[:-2] + trailer + b": AQIDBA==\r\n\r\n"

@@ -112,6 +112,15 @@ fn a_bucket_has_tags() {
 }
 
 #[test]
+fn tags_on_buckets_do_not_use_up_the_reserve_of_a_full_disk() {
+    let mut cluster = cluster(&["--disks", "1", "--disk-size", "256MiB"]);
+    run("tags_on_full_disks.Before", &cluster);
+    cluster.stop_dev();
+    cluster.start_dev(&[]);
+    run("tags_on_full_disks.After", &cluster);
+}
+
+#[test]
 fn a_page_of_another_site_can_use_a_bucket_and_upload_from_a_form() {
     run("browsers", &cluster(&[]));
 }

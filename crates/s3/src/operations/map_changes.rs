@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_cluster::Error;
 use cairn_map::{Bucket, Map, Right, Setting};
 use cairn_net::Incidents;
 use parking_lot::Mutex;
@@ -87,8 +88,13 @@ impl Operations {
         let old = permit.bucket().settings.clone().replace(new.clone());
         let added_bytes = new.size_bytes().saturating_sub(old.size_bytes());
         self.admit_change(permit, new.size_bytes(), added_bytes).await?;
-        self.coordinator.configure(permit.bucket().id, new).await.or_s3_error()?;
-        Ok(S3Response::new(T::default()))
+        match self.coordinator.configure(permit.bucket().id, new).await {
+            Err(Error::Full) => Err(s3_error!(
+                TooManyBuckets,
+                "the tags of all buckets would take over 1/2048 of the smallest disk; delete some"
+            )),
+            made => made.or_s3_error().map(|()| S3Response::new(T::default())),
+        }
     }
 
     /// Returns when a request may make a change that carries `setting_bytes`, and grows the map by

@@ -125,26 +125,30 @@ fn a_bound_and_a_mark_outlast_restarts_and_the_disks_that_had_them() {
 /// The voters see their bound rise, as it does when sound dates are deleted by the thousand.
 #[test]
 fn a_date_that_is_crowded_out_just_as_the_clocks_reach_it_is_not_shared() {
-    holds(async |stage| {
-        put_and_delete(&stage, ["earlier"], 30_000).await;
-        let old_ms = put_ahead(&stage, 60_000).await?;
-        stage.client(WRITER).delete(KEY).await.expect("all are well");
-        // Just enough to crowd out the earlier one, so that the key's date is the next to go.
-        for name in many_names("later") {
-            put_and_delete(&stage, [name], TEN_MINUTES_MS).await;
-            let notes = date_notes(&stage, B).await;
-            if notes.iter().all(|(_, it)| it.version.counter >= old_ms / 1000) {
-                break;
+    for is_pushed_out in [false, true] {
+        holds(async move |stage| {
+            put_and_delete(&stage, ["earlier"], 30_000).await;
+            let old_ms = put_ahead(&stage, 60_000).await?;
+            stage.client(WRITER).delete(KEY).await.expect("all are well");
+            // Just enough to crowd out the earlier one, so that the key's date is the next to go.
+            for name in many_names("later") {
+                put_and_delete(&stage, [name], TEN_MINUTES_MS).await;
+                let notes = date_notes(&stage, B).await;
+                if notes.iter().all(|(_, it)| it.version.counter >= old_ms / 1000) {
+                    break;
+                }
             }
-        }
-        restart_members(&stage).await?;
-        until_clocks_reach(&stage, old_ms, 100).await;
-        put_and_delete(&stage, ["last"], TEN_MINUTES_MS).await;
-        put_and_delete(&stage, ["sound"], 0).await;
-        stage.put().await?;
-        expect_to_be_told_from(&stage, old_ms).await;
-        Ok(())
-    });
+            restart_members(&stage).await?;
+            until_clocks_reach(&stage, old_ms, 100).await;
+            if is_pushed_out {
+                put_and_delete(&stage, ["last"], TEN_MINUTES_MS).await;
+            }
+            put_and_delete(&stage, ["sound"], 0).await;
+            stage.put().await?;
+            expect_to_be_told_from(&stage, old_ms).await;
+            Ok(())
+        });
+    }
 }
 
 /// A and B have the old object. B and C delete it, and only B's bound covers it. A then has it
