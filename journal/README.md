@@ -38,6 +38,7 @@ that passed all its tests could still lose data.
 | [Placement](placement.md) | A table that is kept even by apportionment, and not a hash. The worst disk is within 1.4% of its share. |
 | [The registry](registry.md) | A digest is chained through the map's changes, and each node keeps one watch open on etcd. |
 | [When the registry forgets](when-the-registry-forgets.md) | The first node to notice a restored registry ends its log. The race that this left was **later** [closed](two-histories.md). |
+| [Histories that have both written](histories-that-both-wrote.md) | Each disk keeps a timeline. One whose partition another history has written to stays closed until an operator chooses. |
 | [Following the runbooks](following-the-runbooks.md) | Three steps of the guide did not work as written, and several lacked a sentence. A second pass found that a slow backup lacked objects. |
 | [Buckets on the disks](buckets-on-the-disks.md) | Each disk keeps a catalog of buckets, so that objects outlast a registry and folders that all go back. |
 | [Two histories](two-histories.md) | Nodes vow to one history of the map, and a change of its shape needs most of them. So a restored registry costs only errors. |
@@ -133,6 +134,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Why the rebuild tests seemed to hang](why-the-rebuild-tests-seemed-to-hang.md) | The oracle read a disk's whole past for each entry, and the tests ran 700 simulations at once. |
 | [A table of key kinds](a-table-of-key-kinds.md) | One grid says how the protocol treats each kind, and a key of an unknown kind holds its disk. |
 | [A home for a bucket's settings](a-home-for-bucket-settings.md) | After a restore each setting is either off or has its last value, which every disk keeps. |
+| [Types for hidden state](types-for-hidden-state.md) | Notes are entries with a typed value, converted in place. A claim's fields are in an extension. Disk format 4. |
 | [Requests wait for shared rounds](waiting-clients-keep-the-cluster-down.md) | Waiting clients kept a cluster down after a power cut. Work on all nodes now runs apart from requests, at a bounded rate. |
 | [A cluster that is never restored](a-power-cut-needs-no-operator.md) | An operator can vouch beforehand, and the cluster then starts with most nodes. etcd's Raft index shows a restored snapshot. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
