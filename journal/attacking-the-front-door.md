@@ -35,9 +35,9 @@ A wrong guess: a disk keeps a removed bucket's tags while it has keys of it, so 
 - **Links of both versions**, with parameters and headers added. None changed what was done. Version 2 does not sign `If-*`, `?legal-hold` or `?retention`, so the holder of such a link can leave them out: no server can tell.
 - **Puts without a length are charged.** With 128 MiB for clients, 60 puts of 15 MiB at once took a node to 232 MiB, where declared ones took it to 138. Eight passed and the rest got `SlowDown`. While 60 stalled, another put took 0.08 s.
 - **Date marks.** Three nodes ran under libfaketime, with clocks that jumped by up to 8 days, tables that overflowed, kills, remade buckets and every kind of write. In three runs, earlier objects' dates were sent 11,840 times, and 2,229 of those got `AmbiguousDate`. None got 304 or passed, but within the second that two writes may share.
-  The same script got hundreds of false 304s from d2576b7, on one of two seeds. Two earlier runs made no marks, as the keys' own dates were the latest in the tables. One of them reported a 304 that was the script's fault: it timed a change of tags from the end of the put before it, and not from its start.
+  The same script got 548 false 304s from d2576b7, on one of two seeds. Two earlier runs made no marks, as the keys' own dates were the latest in the tables. One of them reported a 304 that was the script's fault: it timed a change of tags from the end of the put before it, and not from its start.
 - **Right clocks** marked none of 6,500 objects that were asked about, and no put took over 0.32 s. But the machine gave under 800 deletes a second, too few to crowd out a current date. Only the simulator's scene covers that.
-- **Every setting and size in the manual of d2576b7** is still accepted. Unsafe sectors were checked only by reading.
+- **The durations and sizes in the manual of d2576b7** all have forms that are still accepted. Zones and unsafe sectors were checked only by reading.
 
 ## Tests that their authors had changed
 
