@@ -4,6 +4,7 @@
 //! only word on its key. So each disk notes the last rise of a floor before it drops a tombstone,
 //! and a rebuilt map keeps the span of epochs in which it knows of no rise.
 
+use crate::rebuilt::EARLIER_EPOCH_MARGIN;
 use crate::{Epoch, Map, PartitionId, Refusal};
 
 impl Map {
@@ -15,6 +16,13 @@ impl Map {
     /// Whether a floor that rose in that epoch did so in a history which has been given up.
     pub fn lacks_floor(&self, rose_at: Epoch) -> bool {
         self.without_floors.iter().any(|span| span.contains(&rose_at))
+    }
+
+    /// Whether the copy that a rebuild went on from is known to have had a floor that rose in that epoch.
+    /// If an earlier rebuild lies between, the copy may have had only the doubt that took its place.
+    pub fn has_kept_floor(&self, rose_at: Epoch) -> bool {
+        let soon_after = rose_at.0 + 1..rose_at.0 + EARLIER_EPOCH_MARGIN / 2;
+        self.without_floors.iter().any(|span| soon_after.contains(&span.start.0))
     }
 
     /// Another history may have raised one since the last that this map knows of.

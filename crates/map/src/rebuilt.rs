@@ -10,7 +10,7 @@ use crate::{Bucket, Change, Disk, DiskId, Epoch, Map, Partition, PartitionId};
 /// all of those.
 pub(crate) const EPOCH_MARGIN: u64 = 1 << 44;
 /// That of earlier releases, which made no leaps.
-const EARLIER_EPOCH_MARGIN: u64 = 1 << 24;
+pub(crate) const EARLIER_EPOCH_MARGIN: u64 = 1 << 24;
 /// Likewise for ids, which must never be used twice.
 const ID_MARGIN: u32 = 1 << 12;
 

@@ -1,6 +1,5 @@
 //! Marking a value as [disputed](Version::disputed).
 
-use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_store::{Header, Key, Span, Stat, Version};
 
@@ -36,17 +35,17 @@ impl Handler<'_> {
         else {
             return Ok(Reply::Done);
         };
-        let (attributes, metadata) = (object.attributes, Bytes::new());
         let disputed = self.replica.reported(&key, version, version.disputed());
-        let header = Header { key: key.clone(), version: disputed, attributes, metadata };
         let written = if object.damaged {
             self.replica.report_damage(key.clone());
-            self.admit(&key, |_| store.put_lost(header, object.size_bytes)).await?
+            let (to, from) = ((key.clone(), disputed), (key.clone(), version));
+            self.admit(&key, |_| store.link_as_it_is(to, from)).await?
         } else {
             let reader = store.open(key.clone()).await?.ok_or(Refusal::Missing)?;
             let span = Span { range: 0..0, metadata: true, priority: Priority::Background };
             let metadata = reader.read(span).await?.metadata.unwrap_or_default();
-            let (header, parts) = (Header { metadata, ..header }, vec![(key.clone(), version)]);
+            let (attributes, parts) = (object.attributes, vec![(key.clone(), version)]);
+            let header = Header { key: key.clone(), version: disputed, attributes, metadata };
             self.admit(&key, |_| store.link_when_full(header, parts)).await?
         };
         written.await?;

@@ -17,23 +17,6 @@ use crate::route::Route;
 use crate::{Body, pieces};
 
 impl Replica {
-    /// Keeps as [scraps](pieces) what this disk can read of `lost`, if it has that with an earlier `born`.
-    pub(super) async fn keep_scraps(
-        self: &Arc<Self>,
-        route: &Route,
-        key: &Key,
-        lost: Stat,
-    ) -> Result<(), Refusal> {
-        let is_replaced = |own: Stat| {
-            own.version < lost.version && !own.is_lost() && pieces::is_same_value(key, own, lost)
-        };
-        let reader = self.store.open(key.clone()).await?;
-        match (key::owner_of_scraps(key), reader.filter(|it| is_replaced(*it.stat()))) {
-            (Some(owner), Some(reader)) => self.scrap(route, (&owner, lost), &reader).await,
-            _ => Ok(()),
-        }
-    }
-
     /// Keeps each piece that `reader` can read as a scrap of `value`, unless an earlier try has.
     async fn scrap(
         self: &Arc<Self>,
@@ -61,7 +44,8 @@ impl Replica {
     }
 
     /// Sets aside what this disk has of `key`, if that is older than `lost`. A value with gaps is
-    /// completed from the other members, or else left as scraps for whichever disk comes last.
+    /// completed from the other members. Or else it is kept as it is, since the fault may pass, and its
+    /// pieces as scraps for whichever disk comes last.
     pub(super) async fn salvage(
         self: &Arc<Self>,
         route: &Route,
@@ -89,7 +73,17 @@ impl Replica {
                 self.scrap(route, (key, stat), &reader).await?;
                 let body = Body::whole(&self.node, key, stat, Priority::Background);
                 match Box::pin(self.stage(store, salvage.clone(), stat, None, body)).await {
-                    Err(Refusal::Damaged | Refusal::Missing) => return Ok(()),
+                    Err(Refusal::Damaged | Refusal::Missing) => {
+                        // There is one place, and an older value that can be read keeps it.
+                        let held = store.stat(salvage.clone()).await?;
+                        if held.is_some_and(is_readable) {
+                            return Ok(());
+                        }
+                        let (to, from) = ((salvage.clone(), version), (key.clone(), version));
+                        handler.admit(&salvage, |_| store.link_as_it_is(to, from)).await?.await?;
+                        self.report_damage(salvage);
+                        return Ok(());
+                    }
                     staged => {
                         let submit = staged?;
                         handler.admit(&salvage, |_| submit(store)).await?
@@ -112,4 +106,9 @@ impl Replica {
         self.spread(route, &salvage, version, self.disk).await;
         Ok(())
     }
+}
+
+/// Whether it is a value that is not known to be damaged.
+pub(super) fn is_readable(stat: Stat) -> bool {
+    stat.object.is_some_and(|it| !it.damaged)
 }

@@ -162,7 +162,11 @@ impl FloorNotes {
     pub async fn presume(&self, map: &Map, disk: DiskId) -> Result<Floors, Error> {
         let rose_at = Catalog::new(self.node.clone(), self.store.clone()).noted_floor().await?;
         let since = rose_at..map.rebuilt_at();
-        let is_known = || map.partitions().any(|(_, it)| since.contains(&it.floor_rose_at));
+        // The partitions of a format-7 map do not say when their floors rose, and the next rise hides it.
+        let is_known = || {
+            map.has_kept_floor(rose_at)
+                || map.partitions().any(|(_, it)| since.contains(&it.floor_rose_at))
+        };
         let mut presumed = BTreeSet::new();
         if rose_at > Epoch(0) && !since.is_empty() && !is_known() {
             let all = BTreeSet::from_iter(map.partitions().map(|(id, _)| id));

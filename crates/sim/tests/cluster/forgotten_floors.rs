@@ -4,7 +4,7 @@ use cairn_bench::history::Condition;
 use cairn_cluster::{Error, ListQuery, Operation, key};
 use cairn_disk::Image;
 use cairn_map::registry::State;
-use cairn_map::{Change, DiskId, NodeId, Refusal};
+use cairn_map::{Change, DiskId, NodeId, PartitionId, Refusal};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::{Message, executor::sleep, trace};
 use cairn_sim::cluster::{
@@ -13,7 +13,7 @@ use cairn_sim::cluster::{
 use cairn_store::{Handle, Version};
 
 use crate::full_disks::fill;
-use crate::handing_over::{places_of, scraps_at};
+use crate::handing_over::{places_of, rot_for_a_while, scraps_at};
 use crate::old_copies::delete_without_trace;
 use crate::returning_disks::rot_metadata_at;
 use crate::stage::*;
@@ -450,6 +450,65 @@ fn nor_if_the_disks_that_have_no_notes_have_no_seats_in_the_rebuilt_map() {
             delete_without_the_members(&stage, are_known).await?;
             until_served(&stage, KEPT, kept).await?;
             expect_disputed(&stage, KEY).await
+        });
+    }
+}
+
+/// No member can read the value when it is told to dispute it.
+#[test]
+fn a_dispute_erases_no_copy_that_cannot_be_read_just_then() {
+    holds_uncached(async |stage| {
+        prepare(&stage, 0).await?;
+        let passes = [A, B, C].map(|node| rot_for_a_while(&stage, node, 50, 50));
+        let passes = futures::future::join_all(passes).await;
+        delete_without_the_members(&stage, true).await?;
+        passes.into_iter().for_each(|pass| pass());
+        sleep(ms(10_000)).await;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+/// The rebuild has lost nothing. A has dropped tombstones, and is copying a partition whose floor is older.
+#[test]
+fn an_upgrade_after_an_ordinary_rebuild_disputes_nothing_that_a_disk_is_copying() {
+    for quiet in [0, 1].map(PartitionId) {
+        holds(async move |stage| {
+            prepare(&stage, 1).await?;
+            stage.order(Operation::Split).await?;
+            let is_quiet =
+                |name: &String| key::partition(&stage.map(), &stage.store_key(name)) == Some(quiet);
+            let names = || (0..32).map(Workload::name);
+            let [kept, deleted] = [true, false]
+                .map(|it| names().find(|name| is_quiet(name) == it).expect("both have keys"));
+            let (value, busy) = (put(&stage, &kept).await?, PartitionId(1 - quiet.0));
+            let raise_the_busy_floor = async || {
+                let epoch = stage.map().epoch();
+                until_nothing(async || {
+                    stage.client(READER).delete(&deleted).await.ok();
+                    sleep(ms(500)).await;
+                    (stage.map().partition(busy)?.horizon <= epoch).then(|| "no floor".into())
+                })
+                .await?;
+                sleep(stage.layout.upkeep.seal_every * 4).await;
+                Played::Ok(())
+            };
+            raise_the_busy_floor().await?;
+            drain(&stage, &[A]).await?;
+            let (rounds, joiner) = (stage.hold_rounds(A), stage.disk(A).id);
+            stage.order(Operation::Undrain(vec![joiner])).await?;
+            until("it joins", || !stage.disk(A).partitions.is_empty()).await?;
+            rebuild_from(&stage, &folders(&stage).await).await?;
+            if !stage.disk(A).partitions.contains(busy) {
+                raise_the_busy_floor().await?;
+            }
+            until("it serves", || !stage.machine(A).replicas().is_empty()).await?;
+            erase_floor_notes(&stage, &[A]).await;
+            stage.machine(A).start();
+            drop(rounds);
+            stage.until_whole().await?;
+            sleep(ms(5000)).await;
+            assert_eq!(stage.client(READER).get(&kept).await, Ok(Some(value)));
+            Ok(())
         });
     }
 }

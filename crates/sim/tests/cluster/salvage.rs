@@ -215,6 +215,60 @@ async fn lose_a_put_without(stage: &Stage, absent: NodeId, holders: [NodeId; 2])
     rot_byte(stage, &holders, 100).await;
 }
 
+/// B has missed a put that has rotted on the others, and cannot read the value before while it copies
+/// that loss. It has met the fault, or meets it only once the value is set aside.
+#[test]
+fn a_member_keeps_the_value_before_a_loss_though_it_cannot_read_it_just_then() {
+    for is_known in [true, false] {
+        holds_uncached(async move |stage| {
+            stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+            stage.until_whole().await?;
+            let round = stage.hold_rounds(B);
+            lose_a_put_without(&stage, B, [A, C]).await;
+            let pass = rot_for_a_while(&stage, B, 900, 900).await;
+            if is_known {
+                meet_the_rot(&stage, B).await;
+            }
+            drop(round);
+            until("the loss is copied", || trace::counted("loss-copied") > 0).await?;
+            stage.raise_the_floor().await?;
+            pass();
+            until_it_is_salvaged(&stage).await
+        });
+    }
+}
+
+/// A and C are made to have it as if it were a conditional write that they had finished again.
+#[test]
+fn a_member_keeps_its_unreadable_copy_of_a_value_whose_loss_has_a_later_born() {
+    holds_uncached(async |stage| {
+        let value = stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+        stage.until_whole().await?;
+        let (round, key) = (stage.hold_rounds(B), stage.store_key(KEY));
+        let rot = rot_byte(&stage, &[A, C], 900);
+        let (pass, ()) = futures::join!(rot_for_a_while(&stage, B, 900, 900), rot);
+        stage.fence().await;
+        for node in [A, B, C] {
+            meet_the_rot(&stage, node).await;
+        }
+        for node in [A, C] {
+            let (store, old) =
+                (stage.machine(node).replicas()[0].store.clone(), version_at(&stage, B));
+            let to = (key.clone(), old.reborn_in(old.born_in() + 1));
+            store.link_as_it_is(to, (key.clone(), old)).await.expect("it is well");
+        }
+        stage.restart(B);
+        drop(round);
+        until("the loss is copied", || trace::counted("loss-copied") > 0).await?;
+        pass();
+        until_nothing(async || {
+            let found = stage.client(READER).get(KEY).await;
+            (found != Ok(Some(value))).then(|| format!("a get gives {found:?}"))
+        })
+        .await
+    });
+}
+
 /// The first value is a conditional write, so the tombstone that a sweep puts above it looks like one
 /// too. A alone salvages the second, and is declared lost.
 #[test]

@@ -13,7 +13,7 @@ use cairn_sim::cluster::{Cut, Layout, ms, until, until_nothing};
 use cairn_store::Stat;
 
 use crate::accepted_losses::{
-    accept_an_earlier_backup, destroy_the_members, expect_dispute, put_over,
+    accept_an_earlier_backup, destroy_the_members, expect_dispute, go_back_and_accept, put_over,
 };
 use crate::answered_writes::{expect_for_good, fail_a_put};
 use crate::full_disks::{fill, unfill};
@@ -221,6 +221,37 @@ fn a_member_keeps_an_unreadable_copy_from_a_backup_that_comes_after_the_acceptan
             sleep(ms(10_000)).await;
             stage.until_whole().await?;
             expect_dispute(&stage, value).await
+        });
+    }
+}
+
+/// Both voters lack it, as they would a failed put.
+#[test]
+fn it_keeps_that_copy_too_if_no_floor_has_passed_it() {
+    for ending in ["it can be read at once", "the fault passes", "put", "declare-lost"] {
+        holds_uncached(async move |stage| {
+            let _no_seals = [A, B, C].map(|node| stage.hold_change(node, "Seal"));
+            let (mut value, [later, ..]) = go_back_and_accept(&stage).await?;
+            let unasked = stage.hold(A, [B, C], "LookUp");
+            put_over(&stage, A, later).await?;
+            let mut pass = Some(rot_for_a_while(&stage, A, 100, 100).await);
+            pass.take_if(|_| ending == "it can be read at once").into_iter().for_each(|it| it());
+            drop(unasked);
+            sleep(ms(10_000)).await;
+            if ending == "put" {
+                (value, pass) = (stage.client(WRITER).put(KEY, 300).await.expect("two vote"), None);
+            } else if ending == "declare-lost" {
+                stage.add_newcomer().await?;
+                stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+                sleep(ms(10_000)).await;
+            }
+            pass.into_iter().for_each(|pass| pass());
+            sleep(ms(10_000)).await;
+            stage.until_whole().await?;
+            match stage.client(READER).get_salvaged(KEY).await {
+                Ok(Some(found)) if found == value => Ok(()),
+                _ => Err(Violation(format!("the last copy is gone ({ending})"))),
+            }
         });
     }
 }

@@ -70,6 +70,31 @@ fn only_a_damaged_version_is_discarded_and_a_put_still_mends_it() {
 }
 
 #[test]
+fn a_damaged_object_that_is_linked_as_it_is_can_be_read_once_the_fault_has_passed() {
+    let (mut disk, bytes) = (Fixture::new(32), body(0, 3_000));
+    disk.put("k", 5, &bytes).unwrap();
+    disk.tick();
+    let place = only(disk.find(&bytes[2_000..2_020]));
+    disk.flip(place);
+    assert_eq!(disk.get("k"), Err(Error::Damaged(version(5))));
+    let link = |to, from| {
+        disk.wait(disk.store.link_as_it_is((key("aside"), version(to)), (key("k"), version(from))))
+    };
+    assert_eq!(link(5, 4), Err(Error::MissingPart(0)));
+    disk.wait(disk.store.put_lost(header("aside", 5), 3_000)).unwrap();
+    assert_eq!(link(4, 5), Ok(Written::Superseded(version(5))));
+    assert_eq!(link(5, 5), Ok(Written::Applied));
+    assert_eq!(link(5, 5), Ok(Written::Superseded(version(5))));
+    disk.wait(disk.store.put_lost(header("k", 6), 10)).unwrap();
+    disk.restart(Crash::Power).unwrap();
+    assert_eq!(disk.get("aside"), Err(Error::Damaged(version(5))));
+    while disk.find(&bytes[2_000..2_020]).is_empty() {
+        disk.flip(place);
+    }
+    assert_eq!((disk.get("aside"), is_damaged(&disk, "aside")), (Ok(Some(bytes)), true));
+}
+
+#[test]
 fn a_part_that_has_rotted_or_has_no_bytes_is_not_linked_into_an_object() {
     let (disk, bytes) = (Fixture::new(32), body(0, 3_000));
     disk.put("intact", 1, &body(1, 10)).unwrap();

@@ -4,6 +4,7 @@ use cairn_map::Epoch;
 use cairn_store::{Stat, Version};
 
 use super::QUORUM;
+use super::settle::Fate;
 use crate::entry::holds;
 
 /// What the disk is to the partition of an entry.
@@ -164,20 +165,24 @@ pub(super) struct LoneWrite {
     pub is_vetoed: bool,
     /// Whether it was offered to two voters, and could not be read.
     pub is_unreadable: bool,
+    /// Whether an operator may have given it up. Otherwise a write that two voters lack has failed.
+    pub is_given_up: bool,
     pub voters: usize,
     /// Whether a member has answered that has every write, or all that have not gone back are there.
     pub has_heard_enough: bool,
 }
 
 /// `None` until that can be told.
-pub(super) fn must_drop(write: LoneWrite) -> Option<bool> {
-    // The fault may pass. But the voters have said that they lack it, so it would be made void.
-    if write.is_vetoed || write.is_unreadable {
-        return Some(true);
+pub(super) fn fate_of(write: LoneWrite) -> Option<Fate> {
+    if write.is_vetoed {
+        return Some(Fate::MayGo);
+    } else if write.is_unreadable {
+        // The fault may pass. But a failed put would be made void, and no floor can pass it meanwhile.
+        return Some(if write.is_given_up { Fate::Unsent } else { Fate::MayGo });
     }
     // With fewer than two voters it must not wait for votes, as the others wait for it. Nor need it: one
     // that has restarted asks all members about failed writes until it has compared with this disk.
-    (write.voters < QUORUM && write.has_heard_enough).then_some(false)
+    (write.voters < QUORUM && write.has_heard_enough).then_some(Fate::Stays)
 }
 
 /// How many of `theirs` are `version` or a higher one.
@@ -341,16 +346,24 @@ mod tests {
 
     #[test]
     fn what_becomes_of_a_restored_write_that_the_others_lack() {
-        let write =
-            LoneWrite { is_vetoed: false, is_unreadable: false, voters: 2, has_heard_enough: true };
+        let write = LoneWrite {
+            is_vetoed: false,
+            is_unreadable: false,
+            is_given_up: false,
+            voters: 2,
+            has_heard_enough: true,
+        };
+        let given_up = LoneWrite { is_unreadable: true, is_given_up: true, ..write };
         for (write, expected) in [
             (write, None),
-            (LoneWrite { is_vetoed: true, ..write }, Some(true)),
-            (LoneWrite { is_unreadable: true, ..write }, Some(true)),
-            (LoneWrite { voters: 1, ..write }, Some(false)),
+            (LoneWrite { is_vetoed: true, ..write }, Some(Fate::MayGo)),
+            (LoneWrite { is_unreadable: true, ..write }, Some(Fate::MayGo)),
+            (given_up, Some(Fate::Unsent)),
+            (LoneWrite { is_vetoed: true, ..given_up }, Some(Fate::MayGo)),
+            (LoneWrite { voters: 1, ..write }, Some(Fate::Stays)),
             (LoneWrite { voters: 1, has_heard_enough: false, ..write }, None),
         ] {
-            assert_eq!(must_drop(write), expected, "{write:?}");
+            assert_eq!(fate_of(write), expected, "{write:?}");
         }
     }
 }

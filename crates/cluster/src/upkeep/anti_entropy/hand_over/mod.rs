@@ -9,7 +9,7 @@
 //!
 //! Below the floor it is the other way round: a version that a settled member lacks there has been
 //! replaced or deleted. A member that was rolled back past the floor finds its deleted values by the
-//! same look-ups. Above the floor it [vets](HandOver::must_drop) what the others lack.
+//! same look-ups. Above the floor it [vets](HandOver::vet) what the others lack.
 //!
 //! For each entry, [`facts`] asks the map and the members, [`decision`] says what follows, and
 //! [`settle`] does it, by way of [`give`] and [`send`].

@@ -16,7 +16,7 @@ use crate::retry::Retries;
 use crate::route::{Route, Seat};
 
 /// What becomes of an entry, once the members have been given what they lack of it.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq)]
 pub(super) enum Fate {
     Stays,
     MayGo,
@@ -130,8 +130,10 @@ impl HandOver<'_> {
         } else if self.is_in(id) {
             let is_young = !is_below(stat.version, route.floor);
             let others = seats(route.disks.iter().map(|it| it.disk).collect());
-            let must_drop = is_young && self.must_drop(&map, &route, &others, entry).await?;
-            return Ok(if must_drop { Fate::MayGo } else { Fate::Stays });
+            return match is_young {
+                true => self.vet(&map, &route, &others, entry).await,
+                false => Ok(Fate::Stays),
+            };
         }
 
         let seats = seats(live_members(&map, id));
@@ -150,20 +152,20 @@ impl HandOver<'_> {
         Ok(offer.into())
     }
 
-    /// For a member that was rolled back and has a write that the others lack: whether that must go.
+    /// For a member that was rolled back and has a write that the others lack: what becomes of that.
     ///
     /// It may have failed, and been missed by a conditional write while this disk was without it. Two
     /// voters can acknowledge such a write without a look at this disk. So while there are two, it may
     /// stay only by taking its turn among them. Until that is settled, this is an error.
-    pub(super) async fn must_drop(
+    pub(super) async fn vet(
         &self,
         map: &Map,
         route: &Route,
         seats: &[Seat],
         (key, ours): &Entry,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<Fate, Refusal> {
         if route.doubt.is_some() {
-            return Ok(false);
+            return Ok(Fate::Stays);
         }
         let is_unreadable = route.is_read_quorum(|it| seats.contains(&it))
             && self.offer(route, seats, key, *ours, false).await? == Offer::Unreadable;
@@ -172,7 +174,7 @@ impl HandOver<'_> {
             theirs.extend(self.stat(route, seat, key).await?.map(|it| it.version));
         }
         if let Some(must_drop) = decision::is_passed_over(ours.version, &theirs) {
-            return Ok(must_drop);
+            return Ok(if must_drop { Fate::MayGo } else { Fate::Stays });
         }
         let (id, members) = (route.partition, &route.disks[..REPLICAS]);
         let has_all = |&seat: &Seat| members.get(seat).is_some_and(|it| it.votes && !it.behind);
@@ -180,15 +182,17 @@ impl HandOver<'_> {
         let write = LoneWrite {
             is_vetoed: self.is_vetoed(route, seats, key, *ours).await?,
             is_unreadable,
+            is_given_up: is_unreadable
+                && self.may_have_been_given_up(route, key, *ours, None).await,
             voters: members.iter().filter(|it| it.votes).count(),
             has_heard_enough: seats.iter().any(has_all)
                 || map.settled_members(id).filter(is_intact).all(|disk| is_there(map, id, disk)),
         };
-        decision::must_drop(write).ok_or(Refusal::Unreachable)
+        decision::fate_of(write).ok_or(Refusal::Unreachable)
     }
 
     /// Has the other members, at `seats`, keep as disputed what a backup has brought back on this one.
-    /// Its round then copies that. Like a [younger write](Self::must_drop), it waits for two voters.
+    /// Its round then copies that. Like a [younger write](Self::vet), it waits for two voters.
     async fn dispute_as_member(
         &self,
         route: &Route,
