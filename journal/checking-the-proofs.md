@@ -37,6 +37,8 @@ The two sides do not hear each other in between, so each disk holds the same byt
 When the disks return, no request is waiting that could be given an error. Cairn can only drop the object or bring the bucket back. The first loses a put in one run, and the second undoes a delete in the other.
 It brings the bucket back when every member that answers has the object, and otherwise keeps the removal. Moving that line changes which run suffers, and closes neither.
 
+A later reading found that [this step weighs two harms, and is no proof](attacking-kept-copies.md#the-two-added-arguments).
+
 ## The date that was never kept
 
 The date cannot be recovered, as the study says. But the harm is a false 304, and an object can now carry a mark that turns off conditions by date. Could every new object of an upgraded cluster carry it?

@@ -66,8 +66,8 @@ So `random_rot_among_moves_and_roll_backs_erases_no_last_copy_and_heals` rots th
 
 ## What it does not cover
 
-- A rolled-back member still drops an unreadable write *above* the floor that both voters lack, [as before](bugs/a-restored-put-that-cannot-be-read-for-a-while.md). It is taken for a failed put, as it is on a former member once the floor has passed.
-- A member that copies a loss in a round still replaces its own older copy, if that is unreadable just then, and keeps its intact pieces. That is no hand-over, and was not staged.
+Two places were left that dropped an unreadable copy: a rolled-back member's write above the floor, and a member that copies a loss in a round.
+[An independent check](attacking-kept-copies.md) staged both as losses, found two more, and mended them.
 
 ## Splitting the hand-over
 

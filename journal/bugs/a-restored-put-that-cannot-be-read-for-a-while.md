@@ -11,6 +11,7 @@ Kind: lost data. Status: fixed. Found by: whoever attacked the fix for failed pu
 **Test.** `a_restored_failed_put_that_cannot_be_read_for_a_while_does_not_undo_a_conditional_write`, in `crates/sim/tests/cluster/returning_disks.rs`. The model has no damage.
 
 **Cost.** That wait. And a write that every disk had lost with no record is not saved by a backup that fails to read it twice.
+One that an operator may have given up [is kept](../attacking-kept-copies.md).
 
 Attacked: the disk also dropped the write when a voter that the map showed as up had not answered. That voter had the only other copy of an acknowledged put, which was gone once that disk was wiped, on all 24 seeds.
 Now every voter must first say that it lacks the write. `a_restored_disk_keeps_an_acknowledged_put_that_it_cannot_read_while_a_voter_is_silent`.

@@ -90,3 +90,4 @@ The value still returns if none of the disks that knew of the delete has a seat 
 `known_issue_a_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_key` shows it.
 
 To presume the floor in every partition would close that. It was not built: in a cluster of more than three disks, some disk lacks each object, so every object from before the rise would be disputed, and no command settles them all.
+[Nor was a refusal](../attacking-kept-copies.md#why-no-refusal-closes-the-last-row).

@@ -47,3 +47,23 @@ impl Map {
         (0..self.partition_count()).for_each(|id| self.cast_doubt(PartitionId(id)));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ClusterId;
+
+    /// As in a format-7 map, no partition says when its floor rose.
+    #[test]
+    fn a_rebuilt_map_has_kept_only_the_floors_that_its_copy_had() {
+        let mut copy = Map::new(ClusterId(1), (2, 3));
+        (copy.floor_rose_at, copy.epoch) = (Epoch(50), Epoch(60));
+        let kept = |map: &Map| [40, 50, 51].map(|it| map.has_kept_floor(Epoch(it)));
+        let mut map = copy.rebuilt(copy.epoch);
+        assert_eq!(kept(&map), [true, true, false]);
+        map.floor_rose_at = map.epoch;
+        assert_eq!(kept(&map.rebuilt(map.epoch)), [true, true, false]);
+        map.recall_floor(Epoch(51)).expect("it lacks that");
+        assert_eq!(kept(&map.rebuilt(map.epoch)), [false; 3]);
+    }
+}
