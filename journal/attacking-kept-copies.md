@@ -28,6 +28,8 @@ A salvaged value is now no partial write, unless another member has an older one
 **Cost.** A value that has rotted for good takes its room until its key is put or deleted, beside its scraps, and counts as one more damaged object. After an acceptance, a restored member with a rotten failed put
 of the same epochs waits for an operator, and `status` names the key. Nothing changes for readable copies, and nothing was timed.
 
+With the fixes, 897 fresh seeds of `cluster`, 208 of `forks` and 413 of `restores` had no failure. They seldom reach these paths.
+
 **Left.** A key has one place for a salvaged value. If an older one is there and can be read, an unreadable later one leaves only its scraps. That takes two lost puts of one key in a row.
 
 ## A presumed floor disputed live objects
