@@ -4,6 +4,7 @@
 //! only word on its key. So each disk notes the last rise of a floor before it drops a tombstone,
 //! and a rebuilt map keeps the span of epochs in which it knows of no rise.
 
+use crate::rebuilt::EARLIER_EPOCH_MARGIN;
 use crate::{Epoch, Map, PartitionId, Refusal};
 
 impl Map {
@@ -15,6 +16,13 @@ impl Map {
     /// Whether a floor that rose in that epoch did so in a history which has been given up.
     pub fn lacks_floor(&self, rose_at: Epoch) -> bool {
         self.without_floors.iter().any(|span| span.contains(&rose_at))
+    }
+
+    /// Whether the copy that a rebuild went on from is known to have had a floor that rose in that epoch.
+    /// If an earlier rebuild lies between, the copy may have had only the doubt that took its place.
+    pub fn has_kept_floor(&self, rose_at: Epoch) -> bool {
+        let soon_after = rose_at.0 + 1..rose_at.0 + EARLIER_EPOCH_MARGIN / 2;
+        self.without_floors.iter().any(|span| soon_after.contains(&span.start.0))
     }
 
     /// Another history may have raised one since the last that this map knows of.
@@ -37,5 +45,25 @@ impl Map {
 
     pub(crate) fn doubt_every_partition(&mut self) {
         (0..self.partition_count()).for_each(|id| self.cast_doubt(PartitionId(id)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ClusterId;
+
+    /// As in a format-7 map, no partition says when its floor rose.
+    #[test]
+    fn a_rebuilt_map_has_kept_only_the_floors_that_its_copy_had() {
+        let mut copy = Map::new(ClusterId(1), (2, 3));
+        (copy.floor_rose_at, copy.epoch) = (Epoch(50), Epoch(60));
+        let kept = |map: &Map| [40, 50, 51].map(|it| map.has_kept_floor(Epoch(it)));
+        let mut map = copy.rebuilt(copy.epoch);
+        assert_eq!(kept(&map), [true, true, false]);
+        map.floor_rose_at = map.epoch;
+        assert_eq!(kept(&map.rebuilt(map.epoch)), [true, true, false]);
+        map.recall_floor(Epoch(51)).expect("it lacks that");
+        assert_eq!(kept(&map.rebuilt(map.epoch)), [false; 3]);
     }
 }
