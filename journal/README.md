@@ -68,6 +68,7 @@ that passed all its tests could still lose data.
 | [Taking in a large body](s3-bodies.md) | Large bodies are hashed on another thread, and all of a node's puts share one budget for running ahead. |
 | [What real clients found](s3-real-clients.md) | Five faults that the frontend's own tests had missed. Real clients now run with the tests. |
 | [Ignoring what S3 ignores](ignoring-what-s3-ignores.md) | The guard now refuses only what S3 would do, and conditions, checksums, locks and encryption. Ceph's s3-tests went from 1 to 240 of 249. |
+| [Attacking the front door](attacking-the-front-door.md) | An independent check of the new guard, date marks and tags on buckets. An outage, a wrong answer and five misread requests, all mended. |
 | [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
 | [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |
 | [Who gives way](who-gives-way.md) | When a port runs short, it closes the connections that have waited longest and whose owners hold most. **Later** requests were made to wait for that memory, and read buffers were charged. |
@@ -113,6 +114,7 @@ Only the first three entries were measured with the present rules for safety, or
 |---|---|
 | [An independent check](independent-check.md) | An audit from outside, repeated by models that wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
 | [Checking the proofs](checking-the-proofs.md) | The ten known issues that cannot be fixed all stay. Two of the proofs needed a further step. |
+| [Attacking kept copies](attacking-kept-copies.md) | Four places still erased a copy that could not be read just then, and a presumed floor disputed live objects. All are mended. |
 | [Checking the promises again](checking-the-promises-again.md) | After [the fixes](bugs/README.md), a verdict on each of 86 promises. At the last outside check 43 were broken, and each names its cause. |
 | [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |
 | [The seeds that still fail](the-seeds-that-still-fail.md) | Eight campaigns took the failures from one run in 30,000 to one in 300,000. What each was, and which are open. |
