@@ -9,7 +9,7 @@ Each proof gives two runs that look alike. Three questions were put to each:
 2. Is it the test's run, or only one like it?
 3. Could Cairn give an error in both? That is the rule where two runs look alike, so a proof must show that an error breaks a promise, or that no request is left to fail.
 
-**All ten rows stay. Two of the proofs had a gap, which is filled below.**
+**Nine proofs stand, one of them with an added step. The tenth, of the put into a removed bucket, covers only half of its tests, so that bug is open.**
 
 | Row | The run that looks the same | Why an error in both is no cure | Verdict |
 |---|---|---|---|
@@ -19,7 +19,7 @@ Each proof gives two runs that look alike. Three questions were put to each:
 | Former members are turned back with their memory | The moment of the snapshot itself, with the registry away | Promise S: the registry away | Stands |
 | A false `trust-registry` | A power cut, after which one node stays dead | The command would never work | Stands |
 | A rebuild that is not told of a node | That node never joined | No rebuild would ever end | Stands |
-| A put into a removed bucket (two tests) | The moment of the snapshot itself | Promise S | Stands, [with an addition](#the-put-into-a-removed-bucket) |
+| A put into a removed bucket (two tests) | The moment of the snapshot itself | Promise S | Stands for the acknowledgement, and [fails for the loss](#the-put-into-a-removed-bucket) |
 | A hang-up that has not arrived | The client still waits, and another makes the later put | Any write may have been sent before the last one, so all would fail. A signature's date narrows that to a second plus the client's error, and does not close it | Stands. The history is linearizable |
 | A late backup's upload | The upload was aborted on the disks that were lost | It is an error in both already | Stands |
 | The date of an object that an earlier build deleted | The same object with a sound date | [See below](#the-date-that-was-never-kept) | Stands, with an addition |
@@ -30,12 +30,20 @@ The second and third rows are one in the study.
 ## The put into a removed bucket
 
 The study shows that the put cannot be refused. But the tests ask for something else: that it is kept afterwards, by reviving the bucket. That can be done, and
-[once was](bugs/an-old-disk-removes-a-recovered-bucket.md#what-is-left). So the proof needs a second step.
+[once was](bugs/an-old-disk-removes-a-recovered-bucket.md#what-is-left). So the proof needs a second step. This one was tried:
 
 Let the put come before the removal instead, and be deleted while the disks that hold it are away (the first test), or let two of them be restored to before that delete (the second).
 The two sides do not hear each other in between, so each disk holds the same bytes as in the test's run. Here the removal was right, and acknowledged.
 When the disks return, no request is waiting that could be given an error. Cairn can only drop the object or bring the bucket back. The first loses a put in one run, and the second undoes a delete in the other.
 It brings the bucket back when every member that answers has the object, and otherwise keeps the removal. Moving that line changes which run suffers, and closes neither.
+
+**That step is wrong**, as [a third reading](attacking-kept-copies.md#the-two-added-arguments) showed. A bucket that comes back is in doubt and has another name, so its reads fail. That is an error in both runs, and no delete is undone.
+So the loss can be fixed, and the question is the price. Neither of these has been built:
+
+| Rule | Mends | Price |
+|---|---|---|
+| Revive if one other member has the object, and not only if all that answer do (`buckets_to_spare`) | The second test | The sweep must wait for a member that hangs. Two members that are restored to before a delete bring the bucket back |
+| Revive if a disk that missed an acceptance has the object, as such a disk disputes a value in a live bucket | The first | A bucket returns if it was removed after an acceptance, and a lost disk then turns up. `a_late_revival_does_not_undo_a_later_removal` must allow that |
 
 A later reading found that [this step weighs two harms, and is no proof](attacking-kept-copies.md#the-two-added-arguments).
 
