@@ -60,3 +60,34 @@ No node logged another map than its proposer's. The checksum rests on `imbl`'s `
 
 ## The check of the promises
 
+Commit 2d9f4b93, seed 48213, ten minutes: 373,143 requests and 584 faults. No answer was wrong, but **the rule that the cluster heals broke once**. A put failed, reached one disk and rotted there, all nodes were killed,
+and the value before it then gave an error. That is [what was left of an older bug](bugs/rotten-failed-put-after-a-power-cut.md#what-is-left), which no known issue named. It takes a member that is behind.
+The record does not show the marks, so that cause is inferred. The episode alone did not fail in 27 tries, nor in 20 on 0.1.0. With another node paused or killed shortly before, it failed in 1 of 10 tries, and in 1 of 17 on 0.1.0.
+The log of a loss now names the members that are behind, and there it named the paused one.
+
+Commit 1ce80408, seed 77351, ten minutes: 2,215,323 requests and 801 faults, and every rule held. Nothing in between mended the failure above, so it can come again.
+
+Of the 80 cases from earlier reviews, 74 passed on 2d9f4b93.
+
+| Case | Why not |
+|---|---|
+| Two disks are gone and the third is alone, or behind; the registry is down with a node | Known issues, as in 0.1.0 |
+| A node's identity | The case took the word "lost" in the new warning about power cuts for a lost disk. It now skips that sentence, and passes. |
+| Overload | Failed: it served 87 of its 612 requests a second. Side by side, this build then served 33 of 867, and a release build of 0.1.0 120 of 962. **Not settled**, as the machine was never quiet. |
+| A crash with 20,000 writes in flight | **Not staged**: side by side, this build reached 18,652 and 0.1.0 9,243. |
+
+## Waiting clients
+
+The study's script on 24 nodes of 12 disks, each form on 4 cores that other work shared. It fails if the seconds until gets succeed differ by more than 5. **Two of six runs failed.**
+
+| What holds up the start | Commit | No clients | 500 gets/s | 1,000 gets/s | |
+|---|---|--:|--:|--:|---|
+| etcd starts late | d3fe6d53 | 7.1 | 10.2 | 10.4 | passed |
+| | 1ce80408 | 10.4 | 12.5 | 15.0 | passed |
+| A disk is away | d3fe6d53 | 6.7 | 8.7 | 8.5 | passed |
+| | 1ce80408 | 4.7 | 7.3 | 10.3 | **failed** |
+| Two racks start late | d3fe6d53 | 6.4 | 11.2 | 6.2 | **failed** |
+| | 1ce80408 | 8.5 | 11.5 | 11.6 | passed |
+
+The cluster never stayed down, and clients that waited added under one core to its work. But they cost it 2 to 5 s in most runs, and the cause of that was not found.
+One candidate: a round that cannot find a majority any more still waits for its last answer, for up to 5 s, and the next round waits for it.
