@@ -800,28 +800,33 @@ fn what_a_disk_revives_after_a_long_absence_is_shown_to_nobody_and_can_be_remove
         stage.let_reports_pass().await;
         remove_without_c(&stage, &bucket, 1 << 15).await?;
         stage.order(Operation::AcceptSurvivors).await?;
-        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
-        assert_eq!(find(&stage, READER).await, Err(Error::NoSuchBucket));
-        assert!(back.grants.is_empty() && !back.settings.public_read);
-        let client = stage.client(READER).in_bucket(back);
-        assert_eq!(client.get(KEY).await, Err(Error::PossiblyStale));
-        assert_eq!(client.get_tags(KEY).await, Err(Error::PossiblyStale));
-        assert_eq!(client.copy_onto_itself(KEY).await, Err(Error::PossiblyStale));
-        let listing = client.list(ListQuery { limit: 9, ..ListQuery::default() }).await;
-        assert_eq!(listing.err(), Some(Error::PossiblyStale));
-
-        client.delete(KEY).await.expect("all is well");
-        client.remove_bucket().await.expect("it is empty");
-        stage.restart(C);
-        stage.until_whole().await?;
-        assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
-        Ok(())
+        expect_only_errors_and_remove(&stage, bucket.id, C).await
     });
 }
 
-/// Nothing is restored. Only C has the value, as it missed the delete.
+/// The bucket has come back with [`KEY`]. Its next removal outlasts a restart of the `reviver`.
+async fn expect_only_errors_and_remove(stage: &Stage, bucket: BucketId, reviver: NodeId) -> Played {
+    let back = stage.map().bucket(bucket).expect("it is back").clone();
+    assert_eq!(find(stage, READER).await, Err(Error::NoSuchBucket));
+    assert!(back.grants.is_empty() && !back.settings.public_read);
+    let client = stage.client(READER).in_bucket(back);
+    assert_eq!(client.get(KEY).await, Err(Error::PossiblyStale));
+    assert_eq!(client.get_tags(KEY).await, Err(Error::PossiblyStale));
+    assert_eq!(client.copy_onto_itself(KEY).await, Err(Error::PossiblyStale));
+    let listing = client.list(ListQuery { limit: 9, ..ListQuery::default() }).await;
+    assert_eq!(listing.err(), Some(Error::PossiblyStale));
+
+    client.delete(KEY).await.expect("all is well");
+    client.remove_bucket().await.expect("it is empty");
+    stage.restart(reviver);
+    stage.until_whole().await?;
+    assert_eq!(stage.map().bucket(bucket), None, "its removal was undone");
+    Ok(())
+}
+
+/// Nothing is restored. Only C has the value, as it missed the delete. But A might have it too.
 #[test]
-fn a_value_whose_delete_was_missed_is_swept_without_waiting_for_a_member_that_hangs() {
+fn a_value_whose_delete_was_missed_is_kept_while_a_member_hangs_and_is_then_swept() {
     holds(async |stage| {
         let bucket = create(&stage).await;
         put_into(&stage, &bucket).await;
@@ -831,8 +836,16 @@ fn a_value_whose_delete_was_missed_is_swept_without_waiting_for_a_member_that_ha
         remove_without_c(&stage, &bucket, 0).await?;
         stage.until_caught(&unanswered, 1).await?;
         let replica = stage.machine(C).replicas().remove(0);
-        let stat = stage.machine(C).perform(move |_| replica.store.stat(name)).await;
-        assert_eq!(stat, Some(Ok(None)), "the sweep waits");
+        let is_kept = async || {
+            let (replica, name) = (replica.clone(), name.clone());
+            let stat = stage.machine(C).perform(move |_| replica.store.stat(name)).await;
+            stat.expect("it runs").expect("its disk is well").is_some()
+        };
+        sleep(stage.layout.config.quorum_timeout * 2).await;
+        assert!(is_kept().await, "the sweep did not wait");
+        unanswered.release();
+        sleep(stage.layout.config.quorum_timeout + stage.layout.config.sweep_every * 2).await;
+        assert!(!is_kept().await, "it is never swept");
         assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
         Ok(())
     });
@@ -840,9 +853,7 @@ fn a_value_whose_delete_was_missed_is_swept_without_waiting_for_a_member_that_ha
 
 /// As in [`put_into_a_removed_bucket`], but they have been declared lost and replaced since.
 #[test]
-#[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket()
- {
+fn former_members_that_are_turned_back_with_their_memory_keep_a_put_into_a_removed_bucket() {
     holds(async |stage| {
         let bucket = create(&stage).await;
         let client = stage.client(READER).in_bucket(bucket.clone());
@@ -858,40 +869,55 @@ fn known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_
         propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
         let value = client.put(KEY, 100).await.expect("puts need no registry");
         drop(apart);
-        expect_revival(&stage, bucket.id, value).await
+        expect_revival(&stage, bucket.id, value).await?;
+        expect_only_errors_and_remove(&stage, bucket.id, A).await
     });
 }
 
 /// The registry is told of the move that C would have seen, and given the reports that all would have sent.
+/// B may lose the put again before it hears of the removal.
+async fn put_after_a_move(stage: &Stage, b_loses_it: bool) -> Played {
+    stage.client(WRITER).delete(KEY).await.expect("all is well");
+    stage.add_newcomer().await?;
+    stage.until_whole().await?;
+    let bucket = create(stage).await;
+    let client = stage.client(READER).in_bucket(bucket.clone());
+    client.delete(KEY).await.expect("all is well");
+    // There is then nothing that D should have copied.
+    sleep(stage.layout.upkeep.seal_every * 8).await;
+    stage.until_whole().await?;
+    stage.let_reports_pass().await;
+    let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER, D]));
+    let (partition, from, to) = (PARTITION, stage.disk(C).id, stage.disk(D));
+    let began = propose(&stage, Change::StartMove { partition, from, to: to.id }).await;
+    let sources = [A, B, C].iter().map(|&node| stage.disk(node).id).collect();
+    let synced = vec![Synced { partition, began, sources, grade: Grade::Synced, seal: Epoch(0) }];
+    let Disk { id: disk, opened_at, stamp, .. } = to;
+    propose(&stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
+    let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
+    propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
+    [A, B, C].into_iter().for_each(|node| stage_a_later_report(stage, node));
+    let image = stage.snapshot(B);
+    let value = client.put(KEY, 100).await.expect("puts need no registry");
+    if b_loses_it {
+        stage.roll_back(B, 0, image);
+        stage.machine(B).start();
+    }
+    drop(apart);
+    expect_revival(stage, bucket.id, value).await?;
+    expect_only_errors_and_remove(stage, bucket.id, A).await
+}
+
+#[test]
+fn they_keep_that_put_if_one_of_them_had_moved_out() {
+    holds(async |stage| put_after_a_move(&stage, false).await);
+}
+
+/// One member is left with it, which looks like one that has only missed a delete.
 #[test]
 #[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_they_lose_that_put_if_one_of_them_had_moved_out() {
-    holds(async |stage| {
-        stage.client(WRITER).delete(KEY).await.expect("all is well");
-        stage.add_newcomer().await?;
-        stage.until_whole().await?;
-        let bucket = create(&stage).await;
-        let client = stage.client(READER).in_bucket(bucket.clone());
-        client.delete(KEY).await.expect("all is well");
-        // There is then nothing that D should have copied.
-        sleep(stage.layout.upkeep.seal_every * 8).await;
-        stage.until_whole().await?;
-        stage.let_reports_pass().await;
-        let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER, D]));
-        let (partition, from, to) = (PARTITION, stage.disk(C).id, stage.disk(D));
-        let began = propose(&stage, Change::StartMove { partition, from, to: to.id }).await;
-        let sources = [A, B, C].iter().map(|&node| stage.disk(node).id).collect();
-        let synced =
-            vec![Synced { partition, began, sources, grade: Grade::Synced, seal: Epoch(0) }];
-        let Disk { id: disk, opened_at, stamp, .. } = to;
-        propose(&stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
-        let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
-        propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
-        [A, B, C].into_iter().for_each(|node| stage_a_later_report(&stage, node));
-        let value = client.put(KEY, 100).await.expect("puts need no registry");
-        drop(apart);
-        expect_revival(&stage, bucket.id, value).await
-    });
+fn known_issue_they_lose_that_put_if_one_had_moved_out_and_another_loses_its_copy() {
+    holds(async |stage| put_after_a_move(&stage, true).await);
 }
 
 /// As if `node` had gone on, and was then turned back to where it is.
