@@ -113,7 +113,7 @@ Only the first three entries were measured with the present rules for safety, or
 | Entry | Outcome |
 |---|---|
 | [An independent check](independent-check.md) | An audit from outside, repeated by models that wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
-| [Checking the proofs](checking-the-proofs.md) | Nine of ten known issues cannot be fixed. The loss of a put into a removed bucket can, and is open. |
+| [Checking the proofs](checking-the-proofs.md) | Nine of ten known issues cannot be fixed. The loss of a put into a removed bucket could, and a narrower form is left. |
 | [Attacking kept copies](attacking-kept-copies.md) | Four places still erased a copy that could not be read just then, and a presumed floor disputed live objects. All are mended. |
 | [Checking the promises again](checking-the-promises-again.md) | After [the fixes](bugs/README.md), a verdict on each of 86 promises. At the last outside check 43 were broken, and each names its cause. |
 | [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |

@@ -9,7 +9,7 @@ Each proof gives two runs that look alike. Three questions were put to each:
 2. Is it the test's run, or only one like it?
 3. Could Cairn give an error in both? That is the rule where two runs look alike, so a proof must show that an error breaks a promise, or that no request is left to fail.
 
-**Nine proofs stand, one of them with an added step. The tenth, of the put into a removed bucket, covers only half of its tests, so that bug is open.**
+**Nine proofs stand, one of them with an added step. The tenth, of the put into a removed bucket, covers only half of its tests. Both now pass, and a narrower form of that bug is open.**
 
 | Row | The run that looks the same | Why an error in both is no cure | Verdict |
 |---|---|---|---|
@@ -38,12 +38,12 @@ When the disks return, no request is waiting that could be given an error. Cairn
 It brings the bucket back when every member that answers has the object, and otherwise keeps the removal. Moving that line changes which run suffers, and closes neither.
 
 **That step is wrong**, as [a third reading](attacking-kept-copies.md#the-two-added-arguments) showed. A bucket that comes back is in doubt and has another name, so its reads fail. That is an error in both runs, and no delete is undone.
-So the loss can be fixed, and the question is the price. Neither of these has been built:
+So the loss can be fixed, and the question is the price. Both of these have [since been built](bugs/an-old-disk-removes-a-recovered-bucket.md#when-those-that-took-the-put-had-been-replaced):
 
 | Rule | Mends | Price |
 |---|---|---|
 | Revive if one other member has the object, and not only if all that answer do (`buckets_to_spare`) | The second test | The sweep must wait for a member that hangs. Two members that are restored to before a delete bring the bucket back |
-| Revive if a disk that missed an acceptance has the object, as such a disk disputes a value in a live bucket | The first | A bucket returns if it was removed after an acceptance, and a lost disk then turns up. `a_late_revival_does_not_undo_a_later_removal` must allow that |
+| Revive if a disk that missed an acceptance has the object, as such a disk disputes a value in a live bucket | The first | A bucket returns if it was removed after an acceptance, and a lost disk then turns up. `a_late_revival_does_not_undo_a_later_removal` was expected to fail, but has no acceptance and passes unchanged |
 
 A later reading found that [this step weighs two harms, and is no proof](attacking-kept-copies.md#the-two-added-arguments).
 

@@ -603,7 +603,7 @@ each has many objects.
   registry and most of the nodes. Without them nothing is rebuilt either, and no change to buckets, keys or rights is confirmed.
 - The registry and the nodes' folders have gone back to before a bucket was created. It gives errors until a disk recalls it, and its rights must then be granted again.
 - They have gone back to before a right was reduced, or CORS rules were replaced. Nothing is left of those until they are set again.
-- They have gone back to before a bucket was removed. It returns as a private `NAME-recovered-ID`, and answers `PossiblyStale` until it is removed again. So does a removed bucket if a disk missed its deletes and its removal, and is back only after the registry was rebuilt or restored, or has made 16,384 more changes or so; or if two of a key's disks still have a value after the removal, and the third has one too or does not answer. That takes a failed put that was copied just then, or an old disk.
+- They have gone back to before a bucket was removed. It returns as a private `NAME-recovered-ID`, and answers `PossiblyStale` until it is removed again. So does a removed bucket if a disk missed its deletes and its removal, and is back only after the registry was rebuilt or restored, or has made 16,384 more changes or so; or if two of a key's disks still have a value after the removal, which takes a failed put that was copied just then, or an old disk; or if a lost disk that missed an acceptance returns with a value that may have been given up.
 - They have gone back to before some tombstones were dropped. All older keys answer `PossiblyStale` until an operator accepts what the disks have.
   Those that were probably deleted stay disputed: they and their listings give that error until they are deleted or put again.
 - A disk or a backup turns up after the survivors were accepted without it, and a floor has risen since. The objects that only it has are disputed.

@@ -88,19 +88,40 @@ Attacked: each rule had a hole.
 |---|---|---|
 | With no restore, a disk that had needed no round for 32,768 epochs was away for a moment, and brought back a bucket that was removed meanwhile | A disk that serves raises its stamp every 16,384 epochs | `a_disk_that_has_long_needed_no_round_revives_no_bucket_after_a_short_absence` |
 | Two members kept the put and waited for the third. It was replaced by a disk that copied nothing of the bucket, so they swept the put away | They revive the bucket once the question has timed out | `they_keep_that_put_if_one_of_them_is_replaced_while_it_is_away` |
-| With no restore, a member that hung held up the sweep for one timeout for each question, though the other's answer had settled it | That answer ends the wait | `a_value_whose_delete_was_missed_is_swept_without_waiting_for_a_member_that_hangs` |
+| With no restore, a member that hung held up the sweep for one timeout for each question, though the other's answer had settled it | That answer ended the wait | [Since undone](#when-those-that-took-the-put-had-been-replaced) |
 
 The rest held: `they_keep_that_put_while_two_of_them_are_away` and
 `what_a_disk_revives_after_a_long_absence_is_shown_to_nobody_and_can_be_removed_again`. That return was judged a smaller harm than a lost put, as its reads give errors.
 
 Attacked again, by reading: the raising of the stamp held. It is the one that a round makes, it is tried until it succeeds, and a rebuild's leap of epochs does not set it off.
 
+## When those that took the put had been replaced
+
+A successor was seen to lack the put, so it was swept away, on 24 seeds of 24 in two scenes. That was thought unfixable until [the proof failed](../checking-the-proofs.md#the-put-into-a-removed-bucket):
+a bucket that comes back gives errors, so it undoes no delete. Two rules now keep the put, with no new message or format.
+
+| Rule | Test in `catalogs.rs` |
+|---|---|
+| A member revives the bucket if one other member has the object, whatever the third says (`buckets_to_spare`) | `they_keep_that_put_if_one_of_them_had_moved_out` |
+| A lost disk revives it for an object that an acceptance may have given up without a look at that disk (`Catalog::revive_given_up`) | `former_members_that_are_turned_back_with_their_memory_keep_a_put_into_a_removed_bucket` |
+
+Both tests also demand that the bucket gives only errors, and can be removed again. One ordinary fault still revives nothing: a delete reaches two members, and an acceptance takes two losses.
+
+**Cost.**
+
+- A member that missed a delete keeps the removed bucket's keys until both others have answered or are lost. One that hangs costs each sweep one timeout for each such bucket. The test that forbade this wait is now
+  `a_value_whose_delete_was_missed_is_kept_while_a_member_hangs_and_is_then_swept`.
+- A removed bucket comes back if two members have a value of one key. By reading, two old images do that, or a newcomer that has copied the value from a member that missed its delete, and not yet the tombstone.
+- It comes back if it was removed after an acceptance, and a lost disk turns up with one of its objects. Each such disk can do that until it has handed over.
+- After any acceptance, each pass over a lost disk makes one more scan for each removed bucket. It was not timed.
+
 ## What is left
 
-The put is still lost if one or more of those that are turned back had been replaced, as a successor is seen to lack it. The tests are
-`known_issue_former_members_that_are_turned_back_with_their_memory_take_a_put_into_a_removed_bucket` and `known_issue_they_lose_that_put_if_one_of_them_had_moved_out`.
+The put is still lost if at most one present member has it, and no lost disk that missed an acceptance. That takes two of the three that had moved out, or one that had and another that loses its copy. The test of the second is
+`known_issue_they_lose_that_put_if_one_had_moved_out_and_another_loses_its_copy`. The first was found by reading.
+The one member that is left looks like one that has only missed a delete. Disks that have moved out are not asked, and do not ask each other.
 
-Two fixes were tried, and undone.
+Two wider fixes were tried earlier, and undone.
 
 **Such a disk takes every removal for unsure.** That takes back an acknowledged removal whenever a replaced disk returns, and `a_late_revival_does_not_undo_a_later_removal` fails with it on 24 seeds of 24.
 
@@ -111,5 +132,3 @@ It also came back when a single machine was turned back, so leaving out the lost
 
 Not tried: reviving only when a second former holder confirms that it has the put and was turned back too. That needs a new exchange between disks that are closing.
 
-No rule helps if the three restart before they reach the registry. Compare a run in which they take the put first, and then lose power and are replaced. Their successors delete the key and remove the bucket.
-The three return with the same bytes in both runs, and the successors have none. So a rule that keeps the put also takes back that removal.
