@@ -131,4 +131,3 @@ It also came back when a single machine was turned back, so leaving out the lost
 `a_member_that_was_cut_off_after_a_put_and_declared_lost_revives_no_bucket` and `one_member_that_is_turned_back_to_just_after_a_put_revives_no_bucket` fail with that rule.
 
 Not tried: reviving only when a second former holder confirms that it has the put and was turned back too. That needs a new exchange between disks that are closing.
-
