@@ -889,13 +889,13 @@ async fn put_after_a_move(stage: &Stage, b_loses_it: bool) -> Played {
     stage.let_reports_pass().await;
     let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER, D]));
     let (partition, from, to) = (PARTITION, stage.disk(C).id, stage.disk(D));
-    let began = propose(&stage, Change::StartMove { partition, from, to: to.id }).await;
+    let began = propose(stage, Change::StartMove { partition, from, to: to.id }).await;
     let sources = [A, B, C].iter().map(|&node| stage.disk(node).id).collect();
     let synced = vec![Synced { partition, began, sources, grade: Grade::Synced, seal: Epoch(0) }];
     let Disk { id: disk, opened_at, stamp, .. } = to;
-    propose(&stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
-    let closing = propose(&stage, Change::CloseBucket { bucket: bucket.id }).await;
-    propose(&stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
+    propose(stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
+    let closing = propose(stage, Change::CloseBucket { bucket: bucket.id }).await;
+    propose(stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
     [A, B, C].into_iter().for_each(|node| stage_a_later_report(stage, node));
     let image = stage.snapshot(B);
     let value = client.put(KEY, 100).await.expect("puts need no registry");
