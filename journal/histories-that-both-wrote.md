@@ -26,7 +26,7 @@ A version already says in which epoch it was born. So a disk needs no vow for ea
 - every span that a leap or a rebuild skipped. These are the study's ids, and need nothing random.
 
 Two histories can meet only under a rebuilt map. So every disk opens again after a rebuild, goes through its index once, and proposes its timeline with the last birth in each partition.
-A settled floor stands in for the tombstones under it. The map refuses a disk that has a write from after the parting in a partition where the other side has one too (`map/src/branches.rs`).
+A settled floor stands in for the tombstones under it. The map refuses a disk that has a write from after the parting in a partition where the other side has one too (`map/src/divergence.rs`).
 That disk has *diverged*. It stays closed, hands over nothing, and the partitions that it has keys of are put in doubt. Nothing else happens until an operator declares it lost, so the choice of sides can still be reversed.
 
 While the vows hold, a partition is written in one history at most, so no disk diverges. [An independent check](attacking-histories.md) found exceptions.

@@ -4,33 +4,14 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::compat::Format;
 use crate::compat::changes_9::Change9;
 use crate::compat::format_7::Map7;
 use crate::compat::format_9::Map9;
+use crate::format::Format;
 use crate::level::LevelState;
-use crate::{Change, Checksum, ClusterId, Level, Map, Refusal, registry};
+use crate::{Change, Checksum, ClusterId, Level, Map, Refusal, Undecodable, registry};
 
 const AMPLE_BYTES_PER_PARTITION: usize = 32;
-
-/// Why bytes from the registry could not be read.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum Undecodable {
-    /// Another release wrote them.
-    #[error(
-        "the map has format {0}, which this program does not know; use the Cairn that wrote it"
-    )]
-    Format(u8),
-    /// They have format 3, from which there is no step to the present one.
-    #[error(
-        "commit 8f6f3dc wrote this cluster, and no later Cairn opens it; nothing was changed. Run \
-         that build on it, and copy its objects to a new cluster as docs/upgrading.md says"
-    )]
-    FirstRelease,
-    /// They are not what they should be.
-    #[error("the registry's copy of the map is corrupt; rebuild the registry from the nodes")]
-    Corrupt,
-}
 
 /// How a snapshot begins, in format 10 and in every later one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]

@@ -9,13 +9,7 @@ use std::mem::replace;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Disk, Map, Privilege, Refusal};
-
-/// Every disk writes all [kept](AfterRestore::Kept) settings, even if it is full, and one that has
-/// used up its reserve cannot serve. So together they may take one byte in so many of the smallest.
-const KEPT_SHARE: u64 = 2048;
-/// Any disk has room for this, which holds the most tags that one bucket can have.
-const LEAST_KEPT_BYTES: u64 = 64 * 1024;
+use crate::{BucketId, Privilege};
 
 /// One setting, with a value.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -107,25 +101,9 @@ impl Settings {
         }
     }
 
-    fn kept_bytes(&self) -> u64 {
+    pub(crate) fn kept_bytes(&self) -> u64 {
         let kept = self.all().filter(|it| it.after_restore() == AfterRestore::Kept);
         kept.map(|it| it.size_bytes() as u64).sum()
-    }
-}
-
-impl Map {
-    /// Refuses a setting that some disk may have no room for. One that does not grow is never refused.
-    pub(crate) fn check_room_for(&self, id: BucketId, new: &Setting) -> Result<(), Refusal> {
-        let Some(bucket) = self.bucket(id) else { return Ok(()) };
-        let mut settings = bucket.settings.clone();
-        settings.replace(new.clone());
-        let added_bytes = settings.kept_bytes().saturating_sub(bucket.settings.kept_bytes());
-        let is_too_much = || {
-            let held_bytes: u64 = self.buckets().map(|it| it.settings.kept_bytes()).sum();
-            let room_bytes = |disk: &Disk| LEAST_KEPT_BYTES.max(disk.capacity_bytes / KEPT_SHARE);
-            self.disks().any(|it| !it.is_lost() && held_bytes + added_bytes > room_bytes(it))
-        };
-        if added_bytes > 0 && is_too_much() { Err(Refusal::NoRoomForSettings) } else { Ok(()) }
     }
 }
 
@@ -134,7 +112,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Change, ClusterId};
+    use crate::{Change, ClusterId, Map};
 
     fn setting() -> impl Strategy<Value = Setting> {
         let value = || prop::sample::select(&["", "a", "b"][..]).prop_map(Bytes::from);

@@ -102,3 +102,15 @@ pub fn http_date(time_ms: u64) -> HeaderValue {
 pub fn timestamp(time_ms: u64) -> Timestamp {
     whole_seconds(time_ms).into()
 }
+
+/// Whether a header may bear on what a request does, other than by being stored.
+pub fn is_significant(header: &str) -> bool {
+    is_extension(header)
+        || header.starts_with("if-")
+        || matches!(header, "content-md5" | "content-range" | "host" | "range")
+}
+
+/// Whether a header is one of S3's or ours.
+pub fn is_extension(header: &str) -> bool {
+    header.starts_with("x-amz-") || header.starts_with("x-cairn-")
+}

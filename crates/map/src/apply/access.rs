@@ -4,7 +4,7 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use super::Applied;
-use crate::compat::Format;
+use crate::format::Format;
 use crate::{Bucket, BucketId, Grant, Map, Privilege, Refusal};
 
 impl Map {

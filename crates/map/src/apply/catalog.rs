@@ -1,7 +1,7 @@
 //! Merging what a disk remembers into a map that has forgotten it.
 
 use super::{Applied, require};
-use crate::compat::Format;
+use crate::format::Format;
 use crate::{Bucket, BucketId, CatalogEntry, Epoch, Map, Refusal};
 
 impl Map {

@@ -3,9 +3,29 @@
 use std::sync::Arc;
 
 use super::Applied;
-use crate::{AfterRestore, Bucket, BucketId, Map, Privilege, Refusal, Setting};
+use crate::{AfterRestore, Bucket, BucketId, Disk, Map, Privilege, Refusal, Setting};
+
+/// Every disk writes all [kept](AfterRestore::Kept) settings, even if it is full, and one that has
+/// used up its reserve cannot serve. So together they may take one byte in so many of the smallest.
+const KEPT_SHARE: u64 = 2048;
+/// Any disk has room for this, which holds the most tags that one bucket can have.
+const LEAST_KEPT_BYTES: u64 = 64 * 1024;
 
 impl Map {
+    /// Refuses a setting that some disk may have no room for. One that does not grow is never refused.
+    pub(crate) fn check_room_for(&self, id: BucketId, new: &Setting) -> Result<(), Refusal> {
+        let Some(bucket) = self.bucket(id) else { return Ok(()) };
+        let mut settings = bucket.settings.clone();
+        settings.replace(new.clone());
+        let added_bytes = settings.kept_bytes().saturating_sub(bucket.settings.kept_bytes());
+        let is_too_much = || {
+            let held_bytes: u64 = self.buckets().map(|it| it.settings.kept_bytes()).sum();
+            let room_bytes = |disk: &Disk| LEAST_KEPT_BYTES.max(disk.capacity_bytes / KEPT_SHARE);
+            self.disks().any(|it| !it.is_lost() && held_bytes + added_bytes > room_bytes(it))
+        };
+        if added_bytes > 0 && is_too_much() { Err(Refusal::NoRoomForSettings) } else { Ok(()) }
+    }
+
     pub(super) fn configure(&mut self, id: BucketId, new: &Setting) -> Applied {
         let old = self.bucket_mut(id)?.settings.replace(new.clone());
         let (privilege, off) = (new.privilege(id), new.off());

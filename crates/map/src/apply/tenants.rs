@@ -7,7 +7,7 @@ use std::sync::Arc;
 use siphasher::sip::SipHasher13;
 
 use super::{Applied, require};
-use crate::compat::Format;
+use crate::format::Format;
 use crate::{Bucket, BucketAccess, BucketId, CatalogEntry, Change, Epoch, Map, Privilege, Refusal};
 
 impl Map {

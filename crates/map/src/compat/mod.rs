@@ -79,19 +79,8 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::Deserialize;
 
+use crate::format::Format;
 use crate::{Map, Rule};
-
-/// A format of maps and deltas. Its number is their first byte.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Format {
-    /// Commit 13e223f wrote it.
-    V7 = 7,
-    /// Commit d2576b7 wrote it.
-    V9 = 9,
-    /// The only one that is written.
-    #[default]
-    V10 = 10,
-}
 
 impl Map {
     /// Whether the rules that came with `format` hold. They do, except while a delta of an earlier

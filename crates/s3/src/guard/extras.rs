@@ -17,7 +17,7 @@ use super::query::{Query, is_header};
 use super::sigv2;
 use crate::checksum::Algorithm;
 use crate::metadata::USER_PREFIX;
-use crate::text;
+use crate::text::{self, is_extension, is_significant};
 
 /// Headers that both kinds of copy understand.
 const SOURCE_HEADERS: [&str; 6] = [
@@ -227,13 +227,6 @@ pub fn has_meaning(parameter: &str) -> bool {
         || OPERATIONS.iter().any(|operation| operation.parameters.contains(&parameter))
 }
 
-/// Whether a header may bear on what a request does, other than by being stored.
-pub fn is_significant(header: &str) -> bool {
-    is_extension(header)
-        || header.starts_with("if-")
-        || matches!(header, "content-md5" | "content-range" | "host" | "range")
-}
-
 /// Whether such a header is read as a single text.
 fn has_one_value(header: &str) -> bool {
     !header.starts_with(USER_PREFIX)
@@ -252,11 +245,6 @@ fn is_readable(header: &str, value: &[u8]) -> bool {
         _ if header.ends_with("modified-since") => text::date(value).is_some(),
         _ => !(is_extension(header) && value.is_empty()),
     }
-}
-
-/// Whether a header is one of S3's or ours.
-pub fn is_extension(header: &str) -> bool {
-    header.starts_with("x-amz-") || header.starts_with("x-cairn-")
 }
 
 /// Those can change what a request does, but for one that CloudFront adds after the signing.

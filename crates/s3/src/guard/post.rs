@@ -18,7 +18,6 @@ use s3s::{Body, HttpRequest, S3Result, s3_error};
 use time::OffsetDateTime;
 
 use super::body::MAX_SHORT_BYTES;
-use super::extras::is_extension;
 use super::operation::PUT;
 use super::permit::{self, Application};
 use super::{Guard, Head, MAX_SKEW_S, MAX_VALIDITY_S, Operation, Permit, Submission, sigv2, sigv4};
@@ -28,6 +27,7 @@ use crate::payload::form::{Boundary, Fields, Form, MAX_FIELDS_BYTES, Rest};
 use crate::payload::{self, Payload, Verifier};
 use crate::tags::Tags;
 use crate::text;
+use crate::text::is_extension;
 
 /// The fields that a policy cannot or need not mention.
 const UNLIMITED: [&str; 4] = ["policy", "x-amz-signature", "signature", "awsaccesskeyid"];

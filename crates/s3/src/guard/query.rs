@@ -4,9 +4,10 @@ use hyper::HeaderMap;
 use hyper::header::{EXPIRES, HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 
-use super::extras::{has_meaning, is_extension};
+use super::extras::has_meaning;
 use crate::metadata::STANDARD_HEADERS;
 use crate::text::encode_component;
+use crate::text::is_extension;
 
 /// More than any operation takes, with room for headers that a presigned URL carries.
 const MAX_PARAMETERS: usize = 128;

@@ -21,7 +21,7 @@ use self::hashing::Hashing;
 pub use self::verifier::{Digests, Verifier};
 use crate::checksum::Algorithm;
 use crate::clients::{Charge, Connection, out_of_memory};
-use crate::guard::is_significant;
+use crate::text::is_significant;
 
 /// A body up to this long is hashed where it is read. MD5 takes 2 µs a KiB, so a longer one would
 /// hold up the other requests on that thread for more than a quarter of a millisecond.

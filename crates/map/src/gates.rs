@@ -1,0 +1,204 @@
+//! Raising the [`Level`], and which level each change of the map waits for.
+
+use crate::level::LevelState;
+use crate::{BucketId, CatalogEntry, Change, Level, Map, NodeId, Privilege, Refusal, Setting};
+
+impl Map {
+    /// This new map, for a cluster that starts with fewer features than this build has.
+    pub fn starting_at(self, level: Level) -> Self {
+        Self { level: LevelState::active(level), ..self }
+    }
+
+    /// What a node must know in order to follow this map.
+    pub fn level(&self) -> Level {
+        self.level.level
+    }
+
+    /// The level whose features may be used. A raise counts only once it is ratified, as a rebuilt
+    /// registry might otherwise lack it.
+    pub fn active_level(&self) -> Level {
+        let LevelState { level, previous, raised_at } = self.level;
+        if raised_at <= self.ratified { level } else { previous }
+    }
+
+    /// Fails unless the features of `level` may be used.
+    pub fn require_level(&self, level: Level) -> Result<(), Refusal> {
+        if level <= self.active_level() { Ok(()) } else { Err(Refusal::NeedsLevel(level)) }
+    }
+
+    /// To repeat a raise is no error, so that its proposer goes on to have it ratified.
+    pub(crate) fn raise_level(&mut self, level: Level, last_node: NodeId) -> Result<(), Refusal> {
+        if last_node != self.last_node || level < self.level() {
+            return Err(Refusal::Overtaken);
+        }
+        if level > self.level() {
+            self.level = LevelState { level, previous: self.active_level(), raised_at: self.epoch };
+            // A replica that has not heard of it must not be counted in a quorum.
+            self.fenced_at = self.epoch;
+        }
+        Ok(())
+    }
+
+    /// A disk notes only what is ratified, so a level that it knows of was in use.
+    pub(crate) fn recall_level(&mut self, level: Level) {
+        if level > self.level() {
+            (self.level, self.fenced_at) = (LevelState::active(level), self.epoch);
+        }
+    }
+}
+
+impl Change {
+    /// The level that must be active before it is made. A new variant gets the next unreleased one.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::PutNode { .. }
+            | Self::RemoveNode { .. }
+            | Self::AddDisk { .. }
+            | Self::SetDraining { .. }
+            | Self::SetPresence { .. }
+            | Self::LoseDisk { .. }
+            | Self::RemoveDisk { .. }
+            | Self::RollBack { .. }
+            | Self::OpenDisk { .. }
+            | Self::StopDisk { .. }
+            | Self::MarkBehind { .. }
+            | Self::BeginRound { .. }
+            | Self::FinishRound { .. }
+            | Self::FinishRoundOfAll { .. }
+            | Self::Forgot { .. }
+            | Self::Seal { .. }
+            | Self::Fence { .. }
+            | Self::Place { .. }
+            | Self::Split { .. }
+            | Self::StartMove { .. }
+            | Self::CancelMove { .. }
+            | Self::Reseat { .. }
+            | Self::AcceptSurvivor { .. }
+            | Self::Ratify { .. }
+            | Self::AnswerRollCall { .. }
+            | Self::CreateBucket { .. }
+            | Self::CloseBucket { .. }
+            | Self::ReopenBucket { .. }
+            | Self::RemoveBucket { .. }
+            | Self::PutAccessKey(..)
+            | Self::Grant { .. }
+            | Self::RemoveAccessKey { .. }
+            | Self::RecallFloor { .. }
+            | Self::ReviveBucket { .. }
+            | Self::Readmit { .. }
+            | Self::MarkUnvouched { .. }
+            | Self::ClearUnvouched { .. }
+            | Self::RecallLeaving { .. }
+            | Self::CallNode { .. }
+            | Self::HandedOver { .. }
+            | Self::Reinstate { .. }
+            | Self::SetNeverRestored { .. }
+            | Self::RaiseLevel { .. }
+            | Self::AdmitBranch { .. }
+            | Self::NoteDiverged { .. } => Level::FIRST,
+            Self::Configure { setting, .. } => setting.level(),
+            // It brings the level of its entry back with it.
+            Self::Recall(_) => Level::FIRST,
+        }
+    }
+}
+
+impl CatalogEntry {
+    /// The level that the cluster had, at least, when a disk noted this.
+    pub fn level(&self) -> Level {
+        match self {
+            Self::Removed(_) | Self::Created { .. } | Self::Revoked { .. } | Self::Doubted(_) => {
+                Level::FIRST
+            }
+            Self::Withdrawn { privilege, .. } => privilege.level(),
+            Self::Kept { setting, .. } => setting.level(),
+            Self::Level(level) => *level,
+        }
+    }
+}
+
+impl Setting {
+    /// The level that must be active before it is set, or even turned off.
+    pub fn level(&self) -> Level {
+        // Any bucket gives the same.
+        self.privilege(BucketId(0)).level()
+    }
+}
+
+impl Privilege {
+    fn level(&self) -> Level {
+        match self {
+            Self::Bucket(..)
+            | Self::AllBuckets(_)
+            | Self::Creation(_)
+            | Self::PublicRead(_)
+            | Self::Cors(_)
+            | Self::Recovered(_) => Level::FIRST,
+            Self::Tags(_) => Level::BUCKET_TAGS,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClusterId, Epoch};
+
+    fn old_cluster() -> Map {
+        Map::new(ClusterId(1), (2, 3)).starting_at(Level::FIRST)
+    }
+
+    fn raise(level: u8) -> Change {
+        Change::RaiseLevel { level: Level(level), last_node: NodeId(0) }
+    }
+
+    #[test]
+    fn a_level_is_used_only_once_its_raise_is_ratified() {
+        let mut map = old_cluster();
+        map.apply(&[raise(2)]).unwrap();
+        let raised_at = map.epoch();
+        map.apply(&[raise(2), raise(3)]).unwrap();
+        assert_eq!((map.level(), map.active_level()), (Level(3), Level::FIRST));
+        assert_eq!(map.require_level(Level(2)), Err(Refusal::NeedsLevel(Level(2))));
+        map.apply(&[Change::Ratify { through: raised_at }]).unwrap();
+        assert!(map.awaits_ratification() && map.active_level() < Level(3));
+        map.apply(&[Change::Ratify { through: map.shape().epoch }]).unwrap();
+        assert_eq!(map.require_level(Level(3)), Ok(()));
+        assert_eq!(map.apply(&[raise(2)]), Err(Refusal::Overtaken));
+        assert_eq!(map.rebuilt(Epoch(0)).active_level(), Level(3));
+    }
+
+    #[test]
+    fn tags_wait_for_their_level_and_a_disk_that_has_them_brings_it_back() {
+        let (mut map, name, access) = (old_cluster(), "photos".into(), Default::default());
+        map.apply(&[Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access }])
+            .unwrap();
+        let (bucket, mut restored) = (map.last_bucket, map.clone());
+        let tag = [Change::Configure { bucket, setting: Setting::Tags("tags".into()) }];
+        for step in [raise(2), Change::Ratify { through: map.successor().epoch() }] {
+            assert_eq!(map.apply(&tag), Err(Refusal::NeedsLevel(Level::BUCKET_TAGS)));
+            map.apply(&[step]).unwrap();
+        }
+        map.apply(&tag).unwrap();
+        let kept = map.catalog().find(|it| matches!(it, CatalogEntry::Kept { .. })).unwrap();
+        restored.apply(&[Change::Recall(kept)]).unwrap();
+        assert_eq!(restored.active_level(), Level::BUCKET_TAGS);
+    }
+
+    #[test]
+    fn a_node_that_joins_after_the_check_stops_the_raise() {
+        let mut map = old_cluster();
+        let (name, zone, address) = Default::default();
+        map.apply(&[Change::PutNode { name, zone, address }]).unwrap();
+        assert_eq!(map.apply(&[raise(2)]), Err(Refusal::Overtaken));
+    }
+
+    #[test]
+    fn a_catalog_gives_an_older_map_its_level_back_and_never_lowers_one() {
+        let (mut restored, mut map) = (old_cluster(), old_cluster());
+        map.apply(&[raise(3)]).unwrap();
+        restored.apply(&map.catalog().map(Change::Recall).collect::<Vec<_>>()).unwrap();
+        assert_eq!(restored.active_level(), Level(3));
+        assert!(!restored.lacks(&CatalogEntry::Level(Level(2))));
+    }
+}
