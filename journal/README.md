@@ -108,12 +108,15 @@ Only the first three entries were measured with the present rules for safety, or
 | [Tails under faults](tails-under-faults.md) | Rebuilds on flash were short of processors, so they now take only what clients leave. Its gradual start for copies was **later** [deleted](which-tuning-pays.md). |
 | [Many objects and many disks](many-objects-and-many-disks.md) | 50 million objects were served nearly as fast as one million. |
 | [Scaling out](scaling-out.md) | 150 machines served the target rate, and 1,000 nodes ran. A node among 150 had only 43% of its throughput among 6. |
+| [Large bodies in small extents](bodies-in-small-extents.md) | With a band they hold 142 on full disks, in simulation. **Not yet in the product.** |
+| [An elevator with deadlines](an-elevator-with-deadlines.md) | With those it holds 160 on three seeds, and missed 142 on one, in simulation. **Not yet in the product.** |
 
 ## Checking
 
 | Entry | Outcome |
 |---|---|
 | [An independent check](independent-check.md) | An audit from outside, repeated by models that wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
+| [A quick check](a-quick-check.md) | The scenes are built unoptimized and can run on one seed. CI's stages run side by side. |
 | [Checking the proofs](checking-the-proofs.md) | Nine of ten known issues cannot be fixed. The loss of a put into a removed bucket could, and a narrower form is left. |
 | [Attacking kept copies](attacking-kept-copies.md) | Four places still erased a copy that could not be read just then, and a presumed floor disputed live objects. All are mended. |
 | [Checking the promises again](checking-the-promises-again.md) | After [the fixes](bugs/README.md), a verdict on each of 86 promises. At the last outside check 43 were broken, and each names its cause. |
