@@ -4,9 +4,12 @@
 //! row of them that one upload took together, and a *hole* is a row that may be written. Nothing of
 //! this table is stored: it follows from the pointers in the index.
 
+mod recount;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+pub use self::recount::Recount;
 use crate::Geometry;
 use crate::chunk::Chunk;
 use crate::place::{ExtentId, Place};
@@ -144,42 +147,6 @@ impl Pieces {
         }
     }
 
-    /// Says what is wrong with `extent`, whose pieces and holes should tile its first `split_bytes`.
-    /// `recount` has the references to each row of small extents, by its start and its end.
-    pub fn audit(
-        &self,
-        extent: ExtentId,
-        split_bytes: u32,
-        recount: &BTreeMap<(Place, Place), u32>,
-    ) -> Option<&'static str> {
-        let Range { start: first, end: beyond } = all_of(extent);
-        let pieces = self.pieces.range(first..beyond);
-        let holes = self.holes.range(first..beyond).map(|(start, bytes)| (*start, *bytes));
-        let mut tiles = Vec::from_iter(pieces.clone().map(|(start, piece)| (*start, piece.bytes)));
-        tiles.extend(holes.clone());
-        tiles.sort_unstable();
-        let follow = |at: Place, (start, bytes)| (at == start).then(|| at.plus(bytes));
-        let rows = |from: Place, to: Place| recount.range((from, from)..(to, to));
-        let is_counted = |(&start, piece): (&Place, &Piece)| {
-            let end = start.plus(piece.bytes);
-            rows(start, end).all(|(row, _)| row.1 <= end)
-                && rows(start, end).map(|row| row.1).sum::<u32>() == piece.references.unwrap_or(0)
-        };
-        if tiles.into_iter().try_fold(first, follow) != Some(first.plus(split_bytes)) {
-            Some("is not tiled by its pieces and holes")
-        } else if holes.clone().any(|(start, bytes)| rows(start, start.plus(bytes)).count() > 0) {
-            Some("has a hole that is pointed into")
-        } else if holes.clone().any(|(start, bytes)| !self.holes_by_size.contains(&(bytes, start)))
-        {
-            Some("has a hole that cannot be found by its size")
-        } else if !pieces.clone().all(is_counted) {
-            Some("has a piece whose references are miscounted")
-        } else {
-            let is_left = |(_, piece): (_, &Piece)| piece.references == Some(0);
-            pieces.clone().any(is_left).then_some("has a dead piece that is not being reset")
-        }
-    }
-
     fn insert(&mut self, start: Place, bytes: u32, references: u32) {
         if bytes > 0 {
             let piece = Piece { bytes, references: Some(references), written: Dependency::NONE };
@@ -235,15 +202,20 @@ mod tests {
     #[test]
     fn discovered_rows_that_overlap_are_one_piece_and_the_audit_sees_a_wrong_count() {
         let (mut table, mut found) = (Pieces::default(), Pieces::default());
-        let rows = [(10, 30), (40, 60), (20, 50), (60, 70)].map(|row| (at(row.0), at(row.1)));
-        rows.iter().for_each(|row| found.discover(row.0..row.1));
-        table.adopt(&mut found, EXTENT, 100);
+        let geometry = Geometry::tiny(32);
+        let chunks = [(100, 180), (400, 150), (290, 110), (600, 50)]
+            .map(|(offset, body_bytes)| Chunk::new(at(offset), body_bytes - 8, None, 0));
+        chunks.iter().for_each(|chunk| found.discover(row_of(chunk, 100, &geometry)));
+        table.adopt(&mut found, EXTENT, 1000);
         assert_eq!(table.hole_bytes, 0, "no hole is used before its reset");
         reset_dead(&mut table);
-        let recount = BTreeMap::from(rows.map(|row| (row, 1)));
-        assert_eq!((table.hole_bytes, table.audit(EXTENT, 100, &recount)), (40, None));
-        assert!(table.audit(EXTENT, 110, &recount).is_some());
-        table.release(at(45));
-        assert!(table.audit(EXTENT, 100, &recount).is_some());
+        assert_eq!((table.pieces.len(), table.hole_bytes), (3, 400));
+
+        let mut recount = Recount::new([EXTENT].into(), 100);
+        recount.count(&chunks, 1, &geometry);
+        assert_eq!(table.audit(EXTENT, 1000, &recount), None);
+        assert!(table.audit(EXTENT, 1100, &recount).is_some());
+        table.release(at(290));
+        assert!(table.audit(EXTENT, 1000, &recount).is_some());
     }
 }
