@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cairn_disk::{IoError, Priority};
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Block};
+use crate::{Attributes, Block, Version};
 
 /// Keys are opaque, and ordered bytewise.
 pub type Key = Bytes;
@@ -14,57 +14,8 @@ pub type Key = Bytes;
 /// The longest key: S3's 1,024 bytes, and room for what the cluster adds to them.
 pub const MAX_KEY_BYTES: usize = 1280;
 
-/// Orders the writes to one key, field by field. Equal versions must mean equal contents.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Version {
-    /// The epoch in which the counter was chosen.
-    pub epoch: u64,
-    /// Higher than every counter that had been chosen for the key in that epoch.
-    pub counter: u64,
-    /// Unique to the operation that chose it.
-    #[serde(with = "postcard::fixint::le")]
-    pub writer: u64,
-    /// Zero for a plain write. A conditional write keeps the fields above from the version that it
-    /// replaces and raises this one, so that no plain write can sort between the two.
-    pub step: u64,
-    /// The epoch in which it was written, which for a plain write is `epoch`, unless it is a
-    /// delete that was sent again in a later one. Its top bit marks a value as
-    /// [disputed](Self::disputed).
-    pub born: u64,
-}
-
-impl Version {
-    const DISPUTED: u64 = 1 << 63;
-
-    /// The same write, marked as one that has probably been deleted. It replaces an unmarked copy,
-    /// and gives way to every later write.
-    pub fn disputed(self) -> Self {
-        Self { born: self.born | Self::DISPUTED, ..self }
-    }
-
-    /// Whether it is [disputed](Self::disputed).
-    pub fn is_disputed(self) -> bool {
-        self.born & Self::DISPUTED != 0
-    }
-
-    /// The epoch in which it was written.
-    pub fn born_in(self) -> u64 {
-        self.born & !Self::DISPUTED
-    }
-
-    /// The same write, born in `epoch`. It stays disputed if it is.
-    pub fn reborn_in(self, epoch: u64) -> Self {
-        Self { born: epoch | self.born & Self::DISPUTED, ..self }
-    }
-
-    /// Whether both are of one write. Whoever finishes an interrupted conditional write gives it
-    /// a new `born`.
-    pub fn is_same_write(self, other: Self) -> bool {
-        Self { born: other.born, ..self } == other
-    }
-}
+/// The longest value of a [note](crate::Handle::put_note).
+pub const MAX_NOTE_BYTES: usize = 1024;
 
 /// What the index knows of a key.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,6 +54,15 @@ pub struct ObjectStat {
     pub damaged: bool,
     /// Where on the disk it starts for now, or 0 if nowhere. Sort by this to read many objects in disk order.
     pub position: u64,
+}
+
+/// What the index has for a key that is read as a [note](crate::Handle::put_note).
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Noted {
+    /// The highest version written.
+    pub version: Version,
+    /// `None` if that is a tombstone or an object.
+    pub value: Option<Bytes>,
 }
 
 /// Everything about a new object but its body.
@@ -153,10 +113,10 @@ pub struct Piece {
 }
 
 /// Part of an ordered scan.
-#[derive(Debug, Clone, Default)]
-pub struct Page {
+#[derive(Debug, Clone)]
+pub struct Page<T = Stat> {
     /// In key order, tombstones included.
-    pub entries: Vec<(Key, Stat)>,
+    pub entries: Vec<(Key, T)>,
     /// Where to go on from, or `None` at the end. A page may be short, or empty, before the end.
     pub next: Option<Key>,
 }
@@ -239,6 +199,11 @@ pub enum Error {
     /// The store was closed, or the upload or reader was.
     #[error("the store is closed")]
     Closed,
+    /// The reader of a note does not understand its value. That has passed its checksum, so it is no rot.
+    #[error(
+        "the disk has a note that this build cannot read; run the newest build that has used it"
+    )]
+    ForeignNote,
 }
 
 /// Why a disk could not be opened. Nothing on it has been changed, except that after `Io` or a

@@ -107,6 +107,15 @@ fn a_small_put_does_not_wait_for_a_body_but_a_flush_does() {
 }
 
 #[test]
+fn a_body_of_short_blocks_is_cut_into_pieces_that_fit_an_extent() {
+    let (disk, bytes) = (disk(Placement::Apart), body(0, 9_000));
+    let short = bytes.chunks(100).map(|it| Block::new(bytes.slice_ref(it))).collect();
+    assert_eq!(disk.wait(disk.store.put(header(0, 1), short)), Ok(Written::Applied));
+    assert_eq!((disk.get(0), disk.store.stats().bodies_sent_to_log), (Ok(Some(bytes)), 0));
+    disk.audit();
+}
+
+#[test]
 fn a_disk_that_has_its_bodies_in_the_log_is_taken_over_with_no_copy() {
     let mut disk = disk(Placement::Log);
     put_large(&disk, 0..100, 1);

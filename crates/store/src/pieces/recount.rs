@@ -52,7 +52,7 @@ impl Pieces {
         let is_counted = |(&start, piece): (&Place, &Piece)| {
             let rows = || recount.starting_in(start, piece.bytes);
             rows().all(|(end, _)| end <= start.plus(piece.bytes))
-                && rows().map(|row| row.1).sum::<i64>() == piece.references.unwrap_or(0).into()
+                && rows().map(|row| row.1).sum::<i64>() == i64::from(piece.references.unwrap_or(0))
         };
         if tiles.into_iter().try_fold(first, follow) != Some(first.plus(split_bytes)) {
             Some("is not tiled by its pieces and holes")
