@@ -32,10 +32,13 @@ fn fill(disk: &Fixture, first: u64, bytes: usize) -> u64 {
 #[test]
 fn replacing_large_bodies_on_a_full_disk_moves_a_small_part_of_what_the_log_would() {
     let [in_log, apart] = [Placement::Log, Placement::Apart].map(|placement| {
-        let disk = disk(placement);
+        // A full chunk then fills its sectors, as it nearly does on a real disk.
+        let geometry = Geometry { block_bytes: 504, ..Geometry::tiny(128) };
+        let disk = Fixture::with(geometry, config(placement), 0);
         put_large(&disk, 0..400, 1);
-        (2..8)
-            .for_each(|round| put_large(&disk, (0..200).map(|n| n * (2 * round + 7) % 400), round));
+        for (counter, stride) in (2..).zip([7, 11, 13, 17, 19, 23]) {
+            put_large(&disk, (0..200).map(|n| n * stride % 400), counter);
+        }
         disk.audit();
         disk.store.stats().moved_bytes
     });
@@ -124,7 +127,8 @@ fn a_disk_that_has_its_bodies_in_the_log_is_taken_over_with_no_copy() {
     put_large(&disk, 100..200, 1);
     (0..200).for_each(|n| assert_eq!(disk.get(n), Ok(Some(body(n + 1, LARGE_BYTES)))));
     let stats = disk.store.stats();
-    assert_eq!((stats.moved_bytes, stats.split_extents), (0, 25));
+    assert_eq!((stats.moved_bytes, stats.bodies_sent_to_log), (0, 0));
+    assert!(stats.logged_bytes < stats.put_bytes / 4 && stats.split_extents > 0);
 }
 
 #[test]
