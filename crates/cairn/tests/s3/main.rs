@@ -5,6 +5,7 @@
 mod date_marks;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod rotten_tags;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -108,6 +109,15 @@ fn objects_can_be_tagged() {
 #[test]
 fn a_bucket_has_tags() {
     run("bucket_tags", &cluster(&[]));
+}
+
+#[test]
+fn tags_on_buckets_do_not_use_up_the_reserve_of_a_full_disk() {
+    let mut cluster = cluster(&["--disks", "1", "--disk-size", "256MiB"]);
+    run("tags_on_full_disks.Before", &cluster);
+    cluster.stop_dev();
+    cluster.start_dev(&[]);
+    run("tags_on_full_disks.After", &cluster);
 }
 
 #[test]
@@ -215,6 +225,11 @@ fn extras_are_passed_over_unless_something_hangs_on_them() {
 #[test]
 fn ordinary_clients_are_understood_and_find_the_fields_that_they_expect() {
     run("dialects", &cluster(&[]));
+}
+
+#[test]
+fn outside_us_east_1_a_bucket_is_created_only_once() {
+    run("regions", &cluster(&["--set", "s3.region=eu-west-1"]));
 }
 
 #[test]
