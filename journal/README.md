@@ -56,6 +56,7 @@ that passed all its tests could still lose data.
 | [Finding what is live](finding-what-is-live.md) | One pass over the index serves many extents, so chunks need no headers. Only an exact count of zero resets an extent. |
 | [Rot in the index and the log](rot-in-the-index-and-the-log.md) | The index is written twice, and each batch repeats the records of the one before. |
 | [Room on a full disk](room-on-a-full-disk.md) | The room that is kept for compaction is lent to clients. That cut the bytes written for each byte put from 5.0 to 4.6. |
+| [Large bodies in small extents](bodies-in-small-extents.md) | With a band, a full hard disk holds 142 operations a second in simulation, against 60. It is not yet checked on real processes. |
 | [A merge that stopped puts](a-merge-that-stopped-puts.md) | The index's writes may take only half of what is on its way to the disk. |
 | [Threads that share memory](threads-that-share-memory.md) | Two shortcuts around the store's lock were removed, and the rest is explored with `shuttle`. |
 | [Which of the store's tuning pays](which-of-the-stores-tuning-pays.md) | Of eight mechanisms four were deleted, three were kept for a measured gain, and one was kept without. |
