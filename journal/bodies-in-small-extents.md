@@ -63,7 +63,7 @@ The two misses at 60 are first phases, with cold caches and garbage collection c
 - A put over 1 MiB takes 280 ms, and 0.8 to 1.2 s at p99. At 60 it takes 166 and 560 ms, against 69 and 173 in the log. A get over 1 MiB has a p99 of 1.2 to 1.4 s.
 - The worst single second had a p99 of 717 ms for first bytes, on seed 1.
 - Scrub gets 2.8 to 3.3 MB/s. A pass in 30 days needs 5.2.
-- Holes take 1.0 to 1.7% of the disk. Members are recorded as behind once or twice in 200 s, and 27 times on seed 2 at 160.
+- Holes take up to 1.7% of the disk. Members are recorded as behind once or twice in 200 s, and 27 times on seed 2 at 160.
 - Uploads gather up to 64 MiB more on each disk, which no setting counts. Each opening makes one more pass over the index. The table's 70 bytes for each piece or hole are an estimate.
 
 ## What failed
@@ -76,7 +76,8 @@ The two misses at 60 are first phases, with cold caches and garbage collection c
 ## What was checked
 
 At f0e6d26f, after both fixes: 4,000 fresh `store` seeds (79,687 crashes) and 1,000 fresh `cluster` seeds, half of which draw small extents, had no violation. The store's tests pass, and so do the cluster's scenes on one seed, but for two that look for a rare event and pass with their usual seeds.
-The scenes `seeds::` and `rebuild::` were not run.
+The scenes `seeds::` and `rebuild::` were not run. Clippy was run on the store and the simulator only.
+After the last merge of the main branch only the cluster's unit tests were run. One fails, for a sample of `Refusal::MissedRollCall` that this work does not touch.
 
 | Edge left out | First caught by |
 |---|---|
@@ -93,7 +94,7 @@ The simulator was changed in two ways that a checker should read. `Op::Reopen` r
 1. An independent check, and the whole of the tests. None with real processes has run, among them the SIGKILL test and the upgrades from stored disks of formats 2 and 3. The test of a takeover here uses a disk of format 4 with its bodies in the log.
 2. **If format 4 has been released without this, it needs format 5**, as that release cannot read the longer manifest or `Split`. `Manifest::decode` already reads the shorter ones.
 3. The seeds in the scenes `seeds::` must be run, and checked to reach still what they once found. Or draw the placement without shifting the other dice.
-4. Real processes on a model of a drive. The prototype wrote twice as much there as in simulation: look at `Stats::bodies_sent_to_log` first. It was 0 in every report above that was read for it.
+4. Real processes on a model of a drive. The prototype wrote twice as much there as in simulation: look at `Stats::bodies_sent_to_log` first. It was 0 in every phase above.
 5. Time flash, empty and full. Flash that passes for a hard disk for a while gets small extents and the band meanwhile.
 6. The new elevator, which has a class of its own for `Activity::Body` and replaces `admit_body_flush`. It should mend the scrub's rate and the tail of large puts.
 7. Members finish bodies far apart, and `behind_after` is not yet longer for them. `has_accepted` is false while a body is being written. In an overload, nothing sheds large puts by the age of their queue.
