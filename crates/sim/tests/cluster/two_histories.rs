@@ -3,16 +3,17 @@
 use std::cell::Cell;
 
 use cairn_bench::history::Condition;
+use cairn_cluster::notes::{self, Vow};
 use cairn_cluster::{Error, Operation, OperationError, key};
 use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Value, ms, until, until_nothing};
-use cairn_store::Version;
 
 use crate::clocks::set_clock;
 use crate::old_copies::delete_without_trace;
+use crate::old_notes::old_vow;
 use crate::registry_runs::{
     Backup, FOUNDERS, cut_all_power, expect_service, serves, start, troubles, value,
 };
@@ -619,9 +620,9 @@ async fn forget_timeline(stage: &Stage, node: NodeId) {
         for (key, stat) in page.entries {
             store.forget(key, stat.version).await?;
         }
-        let vow = store.stat(key::local(b"vow")).await?.expect("it has one").version;
-        store.forget(key::local(b"vow"), vow).await?;
-        store.delete(key::local(b"vow"), Version { counter: 0, ..vow }).await?;
+        let vow: Vow = notes::read(store).await?.expect("it has one");
+        notes::forget::<Vow>(store, &()).await?;
+        store.delete(key::local(b"vow"), old_vow(vow)).await?;
         store.flush().await
     });
     erased.await.expect("it runs").expect("its disk is well");
