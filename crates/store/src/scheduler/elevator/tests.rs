@@ -351,6 +351,20 @@ fn adjacent_writes_go_as_one_request_up_to_the_longest_run() {
 }
 
 #[test]
+fn adjacent_writes_of_the_log_or_the_index_go_together_but_never_as_one_request() {
+    for (priority, activity) in
+        [(Priority::Foreground, Activity::Commit), (Priority::Background, Activity::Index)]
+    {
+        let mut bench = Bench::new(POLICIES[0]);
+        for offset in [0, SECTOR] {
+            bench.scheduler.write(offset, sector(0).into(), priority, activity, Dependency::NONE);
+        }
+        bench.submit();
+        assert_eq!(bench.starts(), [0, SECTOR]);
+    }
+}
+
+#[test]
 fn reads_that_lie_close_go_as_one_and_each_gets_its_own_bytes() {
     let mut bench = Bench::new(POLICIES[0]);
     let offsets = [90, 7, 200].map(|nth| nth * SECTOR);
