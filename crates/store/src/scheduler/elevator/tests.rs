@@ -89,6 +89,7 @@ impl Bench {
         self.done.remove(&LOG);
         self.scheduler.await_batch(SECTOR);
         while !self.scheduler.may_commit() {
+            assert!(self.now < began + ms(1000), "the commit is starved");
             self.step();
             meanwhile(self);
         }
@@ -302,6 +303,22 @@ fn among_long_runs_without_end_commits_are_few_and_on_time() {
         };
         let waits: Vec<_> = (0..100).map(|_| bench.commit(collect)).collect();
         assert!(waits.iter().all(|wait| (ms(35)..ms(100)).contains(wait)), "{waits:?}");
+    }
+}
+
+#[test]
+fn a_long_first_read_is_held_back_only_by_a_commit_that_it_would_make_late() {
+    for (is_due, requests) in [(false, 2), (true, 1)] {
+        let mut bench = Bench::new(POLICIES[0]);
+        bench.write(LOG, SECTOR, Priority::Foreground);
+        if is_due {
+            bench.scheduler.elevator.hurry();
+        }
+        bench.submit();
+        bench.scheduler.set_time(ms(1));
+        bench.read(0, MIB, Priority::Foreground, Activity::Get);
+        bench.submit();
+        assert_eq!(bench.starts().len(), requests);
     }
 }
 
