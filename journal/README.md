@@ -100,6 +100,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Many small cuts](many-small-cuts.md) | A failure: they saved 2 to 5% on a busy machine, and nothing that showed on a quiet one. |
 | [Large objects on flash](large-objects-on-flash.md) | The device is the limit. Objects are cached as they are put, and batches are built in huge pages. |
 | [Hard disks](hard-disks.md) | An elevator, commits in turns, and a cache that weighs size reached 142 operations a second. For disks that are not nearly empty, that figure was [**overturned**](a-drives-mechanics.md). |
+| [An elevator with deadlines](an-elevator-with-deadlines.md) | Commits by deadline, a queue that the drive sorts, and long runs. With small extents, full disks held 160 operations a second in simulation, but one run of three missed 142. Not yet tried on real processes. |
 | [Choosing a disk](choosing-a-disk.md) | A read goes to the replica with the shortest wait. Its figures for full disks were [**overturned**](a-drives-mechanics.md), and two of its rules for them [deleted](which-of-the-stores-tuning-pays.md). |
 | [Rebuilding on hard disks](rebuilding-on-hard-disks.md) | A rebuild costs a seek for each object, so it draws on both survivors. That it keeps the latency limits was [**overturned**](which-tuning-pays.md#the-copy-throttle-loses-its-control-loop). |
 | [Refusing without starving](refusing-without-starving.md) | Load is shed by the length and wait of two queues. When processors are short, refusals are held back so that work goes on. |
