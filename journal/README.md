@@ -90,6 +90,7 @@ Only the first three entries were measured with the present rules for safety, or
 |---|---|
 | [What safety costs](what-safety-costs.md) | 9 to 18% on small objects at first, and 37% with the later rules. Hard disks needed shorter turns for commits to keep the latency limit for puts. |
 | [What the fixes cost together](what-the-fixes-cost.md) | On `thumbnails` and `archive`, nothing that shows above the noise of a shared machine. |
+| [The main number on real processes](the-main-number-on-real-processes.md) | A full hard disk holds 35 operations a second, not the simulated 50. Later fixes cost about 8% on `thumbnails`. |
 | [Which tuning pays](which-tuning-pays.md) | The overload detector stays whole, and the throttle on copies loses its control loop. A rebuild on hard disks misses the latency limits. |
 | [A drive's mechanics](a-drives-mechanics.md) | With a realistic model, full disks keep the limits at 50 to 70 operations a second, and not at the target of 142. |
 | [Room for large bodies](room-for-large-bodies.md) | In a model, giving large bodies small extents of their own cuts the bytes moved from 2.6 to 0.3. Not built. |
@@ -107,13 +108,16 @@ Only the first three entries were measured with the present rules for safety, or
 | [Tails under faults](tails-under-faults.md) | Rebuilds on flash were short of processors, so they now take only what clients leave. Its gradual start for copies was **later** [deleted](which-tuning-pays.md). |
 | [Many objects and many disks](many-objects-and-many-disks.md) | 50 million objects were served nearly as fast as one million. |
 | [Scaling out](scaling-out.md) | 150 machines served the target rate, and 1,000 nodes ran. A node among 150 had only 43% of its throughput among 6. |
+| [Large bodies in small extents](bodies-in-small-extents.md) | With a band they hold 142 on full disks, in simulation. **Not yet in the product.** |
+| [An elevator with deadlines](an-elevator-with-deadlines.md) | With those it holds 160 on three seeds, and missed 142 on one, in simulation. **Not yet in the product.** |
 
 ## Checking
 
 | Entry | Outcome |
 |---|---|
 | [An independent check](independent-check.md) | An audit from outside, repeated by models that wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
-| [Checking the proofs](checking-the-proofs.md) | Nine of ten known issues cannot be fixed. The loss of a put into a removed bucket can, and is open. |
+| [A quick check](a-quick-check.md) | The scenes are built unoptimized and can run on one seed. CI's stages run side by side. |
+| [Checking the proofs](checking-the-proofs.md) | Nine of ten known issues cannot be fixed. The loss of a put into a removed bucket could, and a narrower form is left. |
 | [Attacking kept copies](attacking-kept-copies.md) | Four places still erased a copy that could not be read just then, and a presumed floor disputed live objects. All are mended. |
 | [Checking the promises again](checking-the-promises-again.md) | After [the fixes](bugs/README.md), a verdict on each of 86 promises. At the last outside check 43 were broken, and each names its cause. |
 | [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |
@@ -142,3 +146,4 @@ Only the first three entries were measured with the present rules for safety, or
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
 | [Attacking cold starts and upgrades](attacking-cold-starts-and-upgrades.md) | No answer was wrong. A node that missed the end of `--never-restored` still read by it, and is now fenced. |
+| [Reading the late changes](reading-the-late-changes.md) | Typed notes, the shared flush, the last fixes and the changed tests were read, and not run. No defect was found. |
