@@ -1,6 +1,6 @@
 # Attacking cold starts and upgrades
 
-An independent check of [the cold start](a-power-cut-needs-no-operator.md), [shared rounds](waiting-clients-keep-the-cluster-down.md) and [upgrades](feature-levels.md), by somebody who wrote none of them.
+An independent check of [the cold start](a-power-cut-needs-no-operator.md), [shared rounds](waiting-clients-keep-the-cluster-down.md) and [upgrades](feature-levels.md), by a model that wrote none of them.
 All ran on real processes with three members of etcd 3.4.23, unless it says otherwise. Builds had debug assertions, and the load on the machine's 32 cores was 85 to 200.
 Clients put, overwrote, deleted and read throughout, and each answer was held against the key's last acknowledged write.
 
@@ -72,7 +72,7 @@ Of the 80 cases from earlier reviews, 74 passed on 2d9f4b93.
 | Case | Why not |
 |---|---|
 | Two disks are gone and the third is alone, or behind; the registry is down with a node | Known issues, as in 0.1.0 |
-| A node's identity | The case took the word "lost" in the new warning about power cuts for a lost disk. It now skips that sentence, and passes. |
+| A node's identity | The case took the word "lost" in the new warning about power cuts for a lost disk. With that one sentence skipped it passes. A second model read that change, and found it as strict. |
 | Overload | Failed: it served 87 of its 612 requests a second. Side by side, this build then served 33 of 867, and a release build of 0.1.0 120 of 962. **Not settled**, as the machine was never quiet. |
 | A crash with 20,000 writes in flight | **Not staged**: side by side, this build reached 18,652 and 0.1.0 9,243. |
 
