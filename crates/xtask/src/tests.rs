@@ -18,6 +18,7 @@ const NOT_QUICK: &[&str] = &[
     // Each looks for a rare event among its seeds.
     "storms_across_a_fork_",
     "a_holder_that_is_cut_off_between_two_looks_",
+    "a_disk_that_was_formatted_since_cannot_deny_",
 ];
 
 /// Packages whose tests only compute, and so can run behind those that wait for real processes.
