@@ -28,3 +28,15 @@ so that they compete for the disk no more than before.
 
 Fresh seeds were 120 s of `store` and 180 s of `cluster`, which gave 95,813 and 43,307 on 32 cores. Beside other work a time would give fewer, so they are counts: 3,000 and 1,360 for each core.
 They first ran under `SCHED_IDLE`. A reader pointed out that a starved run would be reported as hung, so they run at `nice 19`.
+
+## Times
+
+At commit 20fb8063, one run each.
+
+| | Before | Now |
+|---|--:|--:|
+| `.ci/run` in a fresh clone, on 32 cores | 1,829 s | 1,328 s: lints ended after 226 s, seeds after 927 s, and tests and audit last |
+| `cargo xtask check` on 8 cores, once built | | 48 s, or 57 s beside other work. 848 scenes and the unit tests |
+
+The first run of the quick check at that commit failed: a fifth scene now missed its rare event on the one seed. It is left out by name too. So the list is not as steady as hoped, and a scene that
+fails only there should first be run with all its seeds.

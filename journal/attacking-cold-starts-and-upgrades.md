@@ -91,3 +91,11 @@ The study's script on 24 nodes of 12 disks, each form on 4 cores that other work
 
 The cluster never stayed down, and clients that waited added under one core to its work. But they cost it 2 to 5 s in most runs, and the cause of that was not found.
 One candidate: a round that cannot find a majority any more still waits for its last answer, for up to 5 s, and the next round waits for it.
+
+At 20fb8063 each form ran once more, now with its 4 cores to itself, as in the study. All three passed. The cost of waiting clients is smaller then, but the margin is still thin.
+
+| What holds up the start | No clients | 500 gets/s | 1,000 gets/s |
+|---|--:|--:|--:|
+| etcd starts late | 8.6 | 9.9 | 9.8 |
+| A disk is away | 5.3 | 8.0 | 9.6 |
+| Two racks start late | 8.0 | 8.8 | 8.3 |
