@@ -67,6 +67,9 @@ The log of a loss now names the members that are behind, and there it named the 
 
 Commit 1ce80408, seed 77351, ten minutes: 2,215,323 requests and 801 faults, and every rule held. Nothing in between mended the failure above, so it can come again.
 
+A release build of 20fb8063's code, seed 387026, ten minutes: 2,279,891 requests and 876 faults, and every rule held. The case of overload below passed there too, on six cores of its own.
+That code also ran 223,263 fresh `cluster` seeds (179,743 of them from 71073112209934) and 225,131 of `store` (129,131 from 246817602073252), with no violation.
+
 Of the 80 cases from earlier reviews, 74 passed on 2d9f4b93.
 
 | Case | Why not |
