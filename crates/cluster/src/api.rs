@@ -4,8 +4,10 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use cairn_store::{Attributes, Stat, Version};
+use cairn_store::{Attributes, Extension, Stat, Version};
 use serde::{Deserialize, Serialize};
+
+use crate::VersionId;
 
 /// The longest key that a client may use.
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -58,6 +60,21 @@ impl From<ByteRange> for Read {
     }
 }
 
+/// Which object a request is for. A name alone stands for its current version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Address<'a> {
+    /// The key as the client knows it.
+    pub name: &'a str,
+    /// `None` for the current version.
+    pub version_id: Option<VersionId>,
+}
+
+impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Address<'a> {
+    fn from(name: &'a T) -> Self {
+        Self { name: name.as_ref(), version_id: None }
+    }
+}
+
 /// What is known of an object without reading it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ObjectInfo {
@@ -67,15 +84,54 @@ pub struct ObjectInfo {
     pub size_bytes: u64,
     /// Its ETag and time.
     pub attributes: Attributes,
+    /// Which version of its name it is.
+    pub version_id: VersionId,
+}
+
+/// The [`Extension`] of an object's entry. Most have none.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ObjectExtension {
+    /// It has no body, and hides the versions beneath it.
+    DeleteMarker,
+}
+
+impl From<ObjectExtension> for Extension {
+    fn from(extension: ObjectExtension) -> Self {
+        Self::of(&extension).expect("it is one byte")
+    }
 }
 
 impl ObjectInfo {
-    /// `None` for a tombstone.
+    /// `None` for a tombstone. Only its key tells its id, so it is taken for a null version.
     pub fn of(stat: &Stat) -> Option<Self> {
         let object = stat.object?;
         let (size_bytes, attributes) = (object.size_bytes, object.attributes);
-        Some(Self { version: stat.version, size_bytes, attributes })
+        Some(Self { version: stat.version, size_bytes, attributes, version_id: VersionId::Null })
     }
+
+    /// Whether it is a delete marker.
+    pub fn is_marker(&self) -> bool {
+        let extension = &self.attributes.extension;
+        !extension.is_empty() && extension.get() == Some(ObjectExtension::DeleteMarker)
+    }
+}
+
+/// What a delete has done.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Deletion {
+    /// That of the tombstone or the marker which it wrote.
+    pub version: Version,
+    /// The delete marker that it added or, for a delete by id, removed.
+    pub marker: Option<VersionId>,
+}
+
+/// One line of a listing of versions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ListedVersion {
+    /// It may be a marker.
+    pub info: ObjectInfo,
+    /// Whether it is the current version of its name.
+    pub is_latest: bool,
 }
 
 /// What a conditional write demands of the object that it replaces, which is `None` if there is
@@ -202,4 +258,24 @@ pub enum Error {
     /// The cluster has yet to finish an upgrade.
     #[error("{}", cairn_map::Refusal::NeedsLevel(*.0))]
     NeedsLevel(cairn_map::Level),
+    /// The key has no version with that id.
+    #[error("the version does not exist; it may have been deleted")]
+    NoSuchVersion,
+    /// The current version, or the one that was asked for, is a delete marker.
+    #[error("the version is a delete marker; delete that to bring back the one beneath it")]
+    DeleteMarker {
+        /// The marker's id.
+        version_id: VersionId,
+        /// Its date, in milliseconds since 1970.
+        modified_ms: u64,
+    },
+    /// The text is no [`VersionId`].
+    #[error("the version id is malformed; take one from a listing of versions")]
+    InvalidVersionId,
+    /// A key with a zero byte can have only a null version. Nothing was written.
+    #[error(
+        "a key with a zero byte cannot be written while versioning is enabled; choose another, or \
+         delete this one as the version `null`"
+    )]
+    UnversionableKey,
 }

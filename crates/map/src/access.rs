@@ -70,13 +70,15 @@ pub enum Privilege {
     Recovered(BucketId),
     /// A bucket's tags. Every change withdraws the old ones.
     Tags(BucketId),
+    /// A bucket's mode of versioning, likewise.
+    Versioning(BucketId),
 }
 
 impl Privilege {
     /// The bucket whose removal makes its count needless, if any.
     pub(crate) fn bucket(&self) -> Option<BucketId> {
         match *self {
-            Self::Bucket(_, id) | Self::PublicRead(id) | Self::Cors(id) | Self::Tags(id) => {
+            Self::Bucket(_, id) | Self::PublicRead(id) | Self::Cors(id) | Self::Tags(id) | Self::Versioning(id) => {
                 Some(id)
             }
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,

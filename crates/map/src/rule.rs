@@ -93,11 +93,45 @@ pub enum Rule {
     UnvouchedSurvivors,
     /// Under a rebuilt map, a disk stays closed if another history has written to one of its partitions.
     OneHistory,
+    /// A put of a version goes above every counter that was reserved for its name.
+    ReserveByName,
+    /// A read of a name writes back the tombstones that it passes, and not only its answer.
+    WriteBackTombstones,
+    /// A member that stopped at a version which is deleted elsewhere is asked for those beneath it.
+    AskDeeper,
+    /// A read that has passed a tombstone which it did not know to be committed reads once more.
+    SecondLook,
+    /// So does a get whose answer has been rewritten, perhaps after it ceased to be current.
+    SecondLookAtChangedTags,
+    /// A member with a newer version of a name does not count as having an older one.
+    ExactHolders,
+    /// A delete by id first settles the failed puts of its name.
+    SettleBeforeDeletes,
+    /// So do a conditional write and a change of tags.
+    SettleBeforeConditions,
+    /// A voter remembers an unfinished put of a version even after a later put of its name.
+    RememberEveryPut,
+    /// A conditional put takes the id directly above the version that it read.
+    StepFromCurrent,
+    /// That id ends in a random number, so that no id is used twice.
+    Nonce,
+    /// It is no lower than the epoch of the last change of versioning.
+    StepFromModeChange,
+    /// A change of versioning is answered only when a quorum of every partition has it.
+    ModeBarrier,
+    /// A write that meets a change of versioning fails, and is not sent again.
+    NoResendAcrossModes,
+    /// A former member drops a version that the members lack, if its name has one born later.
+    VetHandOversByName,
+    /// Making a partial write void never lifts a null version above one with an id.
+    NullIsNotLifted,
+    /// A disk flushes a bucket's mode of versioning before it takes a write in that mode.
+    VersioningInCatalogs,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 42] = [
+    pub const ALL: [Self; 59] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -140,5 +174,22 @@ impl Rule {
         Self::ConfirmedWithdrawals,
         Self::UnvouchedSurvivors,
         Self::OneHistory,
+        Self::ReserveByName,
+        Self::WriteBackTombstones,
+        Self::AskDeeper,
+        Self::SecondLook,
+        Self::SecondLookAtChangedTags,
+        Self::ExactHolders,
+        Self::SettleBeforeDeletes,
+        Self::SettleBeforeConditions,
+        Self::RememberEveryPut,
+        Self::StepFromCurrent,
+        Self::Nonce,
+        Self::StepFromModeChange,
+        Self::ModeBarrier,
+        Self::NoResendAcrossModes,
+        Self::VetHandOversByName,
+        Self::NullIsNotLifted,
+        Self::VersioningInCatalogs,
     ];
 }

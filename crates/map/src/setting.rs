@@ -9,7 +9,7 @@ use std::mem::replace;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Privilege};
+use crate::{BucketId, Privilege, Versioning};
 
 /// One setting, with a value.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub enum Setting {
     Cors(Bytes),
     /// See [`Settings::tags`].
     Tags(Bytes),
+    /// See [`Settings::versioning`].
+    Versioning(Versioning),
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
@@ -37,7 +39,7 @@ impl Setting {
     pub fn after_restore(&self) -> AfterRestore {
         match self {
             Self::PublicRead(_) | Self::Cors(_) => AfterRestore::Off,
-            Self::Tags(_) => AfterRestore::Kept,
+            Self::Tags(_) | Self::Versioning(_) => AfterRestore::Kept,
         }
     }
 
@@ -47,6 +49,7 @@ impl Setting {
             Self::PublicRead(_) => Privilege::PublicRead(bucket),
             Self::Cors(_) => Privilege::Cors(bucket),
             Self::Tags(_) => Privilege::Tags(bucket),
+            Self::Versioning(_) => Privilege::Versioning(bucket),
         }
     }
 
@@ -58,7 +61,7 @@ impl Setting {
     /// How much of the map its value takes.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::PublicRead(_) => 0,
+            Self::PublicRead(_) | Self::Versioning(_) => 0,
             Self::Cors(bytes) | Self::Tags(bytes) => bytes.len(),
         }
     }
@@ -76,13 +79,15 @@ pub struct Settings {
     pub cors: Bytes,
     /// Its tags, likewise.
     pub tags: Bytes,
+    /// Whether it keeps versions.
+    pub versioning: Versioning,
 }
 
 impl Settings {
     /// Each setting, whether it is on or off.
     pub fn all(&self) -> impl Iterator<Item = Setting> + use<> {
-        let Self { public_read, cors, tags } = self.clone();
-        [Setting::PublicRead(public_read), Setting::Cors(cors), Setting::Tags(tags)].into_iter()
+        let Self { public_read, cors, tags, versioning } = self.clone();
+        [Setting::PublicRead(public_read), Setting::Cors(cors), Setting::Tags(tags), Setting::Versioning(versioning)].into_iter()
     }
 
     /// Sets one, and gives what it was.
@@ -91,6 +96,7 @@ impl Settings {
             Setting::PublicRead(it) => Setting::PublicRead(replace(&mut self.public_read, it)),
             Setting::Cors(it) => Setting::Cors(replace(&mut self.cors, it)),
             Setting::Tags(it) => Setting::Tags(replace(&mut self.tags, it)),
+            Setting::Versioning(it) => Setting::Versioning(replace(&mut self.versioning, it)),
         }
     }
 
@@ -120,6 +126,7 @@ mod tests {
             any::<bool>().prop_map(Setting::PublicRead),
             value().prop_map(Setting::Cors),
             value().prop_map(Setting::Tags),
+            prop::sample::select(&[Versioning::Enabled, Versioning::Suspended][..]).prop_map(Setting::Versioning),
         ]
     }
 
@@ -164,6 +171,28 @@ mod tests {
             }
             prop_assert!(restored.catalog().eq(map.catalog()));
         }
+    }
+
+    #[test]
+    fn a_change_of_versioning_fences_even_when_it_is_recalled_and_none_turns_it_off() {
+        let mut map = Map::new(ClusterId(1), (2, 3));
+        let (name, access) = ("photos".into(), Default::default());
+        map.apply(&[Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access }])
+            .unwrap();
+        let (bucket, backup) = (map.last_bucket, map.clone());
+        let set = |mode| Change::Configure { bucket, setting: Setting::Versioning(mode) };
+        map.apply(&[set(Versioning::Enabled)]).unwrap();
+        let enabled_in = map.epoch();
+        map.apply(&[set(Versioning::Enabled)]).unwrap();
+        assert_eq!(map.fenced_at(), enabled_in);
+        assert_eq!(map.amend(&set(Versioning::Off)), Err(crate::Refusal::Overtaken));
+
+        let mut restored = backup.rebuilt(map.epoch());
+        recall(&mut restored, &map);
+        let found = restored.bucket(bucket).unwrap();
+        assert_eq!(found.settings.versioning, Versioning::Enabled);
+        assert_eq!([found.mode_changes.last, restored.fenced_at()], [restored.epoch(); 2]);
+        assert!(found.mode_changes.first <= enabled_in);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Epoch, Settings};
+use crate::{BucketId, Epoch, ModeChanges, Settings};
 
 /// A namespace for objects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +38,8 @@ pub struct Bucket {
     pub grants: BTreeMap<String, Right>,
     /// What its owners have set.
     pub settings: Settings,
+    /// When its versioning changed.
+    pub mode_changes: ModeChanges,
 }
 
 impl Bucket {
@@ -61,6 +63,7 @@ impl Bucket {
             in_doubt,
             grants,
             settings,
+            mode_changes: ModeChanges::default(),
         }
     }
 

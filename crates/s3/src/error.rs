@@ -20,6 +20,9 @@ pub fn from_cluster(error: Error) -> S3Error {
         Error::NoSuchKey | Error::ConditionFailed { exists: false } => {
             (S3ErrorCode::NoSuchKey, None)
         }
+        Error::DeleteMarker { .. } => (S3ErrorCode::NoSuchKey, None),
+        Error::NoSuchVersion => (S3ErrorCode::NoSuchVersion, None),
+        Error::InvalidVersionId | Error::UnversionableKey => (S3ErrorCode::InvalidArgument, None),
         Error::NoSuchUpload => (S3ErrorCode::NoSuchUpload, None),
         Error::InvalidPart(_) => (S3ErrorCode::InvalidPart, None),
         Error::InvalidPartOrder => (S3ErrorCode::InvalidPartOrder, None),

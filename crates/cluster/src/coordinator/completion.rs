@@ -138,7 +138,7 @@ impl Coordinator {
                 Err(Error::Conflict) => proposer.prepare_again().await?,
                 written => {
                     let version = written?.unwrap_or(version);
-                    return Ok(ObjectInfo { version, size_bytes, attributes });
+                    return Ok(ObjectInfo { version, size_bytes, attributes, version_id: Default::default() });
                 }
             }
         }

@@ -12,7 +12,7 @@ use super::attempts::{Access, Attempts};
 use super::quorum_read::{Finding, Goal, QuorumRead};
 use super::tally::{Holding, version};
 use crate::message::Refusal;
-use crate::{Body, ByteRange, Coordinator, Error, ObjectInfo, Read, key, pieces};
+use crate::{Address, Body, ByteRange, Coordinator, Error, ObjectInfo, Read, key, pieces};
 
 /// How often a get begins anew for want of a standby. A key that is overwritten without a pause must
 /// still be readable, if only from a source that does not fail.
@@ -37,9 +37,10 @@ impl Coordinator {
     pub async fn get(
         self: &Arc<Self>,
         bucket: &Bucket,
-        name: &str,
+        address: impl Into<Address<'_>>,
         read: Read,
     ) -> Result<Object, Error> {
+        let name = address.into().name;
         let key = key::object(bucket, name)?;
         if read.possibly_stale
             && let Some(salvaged) = Box::pin(self.open_salvage(&key, read)).await
@@ -54,9 +55,10 @@ impl Coordinator {
     pub async fn get_ignoring_tags(
         self: &Arc<Self>,
         bucket: &Bucket,
-        name: &str,
+        address: impl Into<Address<'_>>,
         read: Read,
     ) -> Result<Object, Error> {
+        let name = address.into().name;
         match self.get(bucket, name, read).await {
             Err(Error::Damaged) => {
                 let key = key::object(bucket, name)?;

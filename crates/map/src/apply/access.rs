@@ -57,7 +57,7 @@ impl Map {
             Privilege::Bucket(ref id, bucket) => self.grant(id, Grant::Bucket(bucket, None)),
             Privilege::AllBuckets(ref id) => self.grant(id, Grant::AllBuckets(None)),
             Privilege::Creation(ref id) => self.grant(id, Grant::Creation(false)),
-            Privilege::PublicRead(_) | Privilege::Cors(_) | Privilege::Tags(_) => self
+            Privilege::PublicRead(_) | Privilege::Cors(_) | Privilege::Tags(_) | Privilege::Versioning(_) => self
                 .setting_under(privilege)
                 .map_or(Ok(()), |(bucket, setting)| self.configure(bucket, &setting.off())),
             Privilege::Recovered(id) => self.bucket_mut(id).map(Bucket::withdraw_privileges),

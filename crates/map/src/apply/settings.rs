@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use super::Applied;
-use crate::{AfterRestore, Bucket, BucketId, Disk, Map, Privilege, Refusal, Setting};
+use super::{Applied, require};
+use crate::{AfterRestore, Bucket, BucketId, Disk, Epoch, Map, ModeChanges, Privilege, Refusal, Setting};
 
 /// Every disk writes all [kept](AfterRestore::Kept) settings, even if it is full, and one that has
 /// used up its reserve cannot serve. So together they may take one byte in so many of the smallest.
@@ -27,6 +27,15 @@ impl Map {
     }
 
     pub(super) fn configure(&mut self, id: BucketId, new: &Setting) -> Applied {
+        if let Setting::Versioning(mode) = *new {
+            let bucket = self.bucket(id).ok_or(Refusal::NoSuchBucket)?;
+            let old = bucket.settings.versioning;
+            require(mode.has_versions(), Refusal::Overtaken)?;
+            if mode != old {
+                let first = if old.has_versions() { bucket.mode_changes.first } else { self.epoch };
+                self.begin_mode(id, first)?;
+            }
+        }
         let old = self.bucket_mut(id)?.settings.replace(new.clone());
         let (privilege, off) = (new.privilege(id), new.off());
         match new.after_restore() {
@@ -44,8 +53,19 @@ impl Map {
     }
 
     pub(super) fn recall_setting(&mut self, id: BucketId, count: u64, kept: &Setting) -> Applied {
+        if let Setting::Versioning(_) = kept {
+            // This map has missed changes, and cannot tell when the first was.
+            self.begin_mode(id, Epoch(0))?;
+        }
         self.bucket_mut(id)?.settings.replace(kept.clone());
         self.withdrawals.insert(kept.privilege(id), count);
+        Ok(())
+    }
+
+    /// Fences every partition, so that all the answers of one quorum are given in one mode.
+    fn begin_mode(&mut self, id: BucketId, first: Epoch) -> Applied {
+        self.bucket_mut(id)?.mode_changes = ModeChanges { first, last: self.epoch };
+        self.fenced_at = self.epoch;
         Ok(())
     }
 

@@ -1,0 +1,127 @@
+//! The registers of one name: its null version, and one for each version with an id.
+//!
+//! The null version is a [`Kind::Object`], so enabling versioning rewrites nothing. Its key stands
+//! for the name wherever one is needed: reservations, queues and claims.
+
+use std::ops::Range;
+
+use cairn_map::{Map, ModeChanges, Versioning};
+use cairn_store::{Key, Version};
+
+use super::{HEAD_BYTES, Kind, VERSION_TAIL_BYTES, as_kind, bucket_of};
+use crate::{Position, VersionId};
+
+/// Where the version `id` is kept of the name whose null version is at `null`.
+pub fn register(null: &Key, id: VersionId) -> Key {
+    let VersionId::Own(position) = id else { return null.clone() };
+    // Inverted, so that the newest sorts first.
+    let mut key = [null, &[0][..], &position.to_bytes().map(|it| !it)].concat();
+    key[HEAD_BYTES - 1] = Kind::Version as u8;
+    key.into()
+}
+
+/// Which version `register` holds. Any key that is no [`Kind::Version`] counts as a null version.
+pub fn version_id(register: &[u8]) -> VersionId {
+    match register.last_chunk().filter(|_| is_version(register)) {
+        Some(inverted) => VersionId::Own(Position::from_bytes(inverted.map(|it| !it))),
+        None => VersionId::Null,
+    }
+}
+
+/// Where the null version is kept of the name of `register`.
+pub fn null_of(register: &Key) -> Key {
+    match is_version(register) {
+        true => as_kind(&register[..register.len() - VERSION_TAIL_BYTES], Kind::Object),
+        false => register.clone(),
+    }
+}
+
+/// Where `register` stands among those of its name, while it holds `version`.
+pub fn position(register: &[u8], version: Version) -> Position {
+    match version_id(register) {
+        VersionId::Own(position) => position,
+        VersionId::Null => Position::of(version),
+    }
+}
+
+/// Every request asks this, so it does not take the key apart.
+pub(crate) fn is_version(key: &[u8]) -> bool {
+    key.len() >= HEAD_BYTES + VERSION_TAIL_BYTES && key[HEAD_BYTES - 1] == Kind::Version as u8
+}
+
+/// A key that nothing is written to. A replica that is asked for it answers for the name's *top*: the
+/// register that stands highest, even if that holds a tombstone.
+pub(crate) fn top(null: &Key) -> Key {
+    register(null, VersionId::Own(Position::TOP))
+}
+
+pub(crate) fn is_top(key: &[u8]) -> bool {
+    version_id(key) == VersionId::Own(Position::TOP)
+}
+
+/// Whether the name can have versions with ids. With a zero in it, they would sort among another's.
+pub(crate) fn is_versionable(null: &[u8]) -> bool {
+    !null.iter().skip(HEAD_BYTES).any(|&it| it == 0)
+}
+
+/// Where the versions with ids are kept of the names in a range of null versions.
+pub(crate) fn versions_in(nulls: &Range<Key>) -> Range<Key> {
+    let from = |null: &Key| match null.iter().skip(HEAD_BYTES).position(|&it| it == 0) {
+        Some(at) => as_kind(&[&null[..HEAD_BYTES + at], &[1]].concat(), Kind::Version),
+        // The range of a whole bucket ends at the next kind.
+        None => {
+            let mut key = null.to_vec();
+            key.iter_mut().skip(HEAD_BYTES - 1).take(1).for_each(|it| *it |= Kind::Version as u8);
+            key.into()
+        }
+    };
+    from(&nulls.start)..from(&nulls.end)
+}
+
+/// The same of one name.
+pub(crate) fn versions_of(null: &Key) -> Range<Key> {
+    versions_in(&(null.clone()..super::successor(null)))
+}
+
+/// The mode of the bucket of `key`.
+pub(crate) fn versioning(map: &Map, key: &[u8]) -> (Versioning, ModeChanges) {
+    let bucket = bucket_of(key).and_then(|id| map.bucket(id));
+    bucket.map(|it| (it.settings.versioning, it.mode_changes)).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::key::{beyond, successor};
+
+    fn null(name: &str) -> Key {
+        [&[1; HEAD_BYTES - 1][..], &[Kind::Object as u8], name.as_bytes()].concat().into()
+    }
+
+    fn id(counter: u64) -> VersionId {
+        VersionId::Own(Position { counter, ..Position::default() })
+    }
+
+    #[test]
+    fn versions_sort_by_name_and_then_newest_first() {
+        let keys = [("a", 256), ("a", 1), ("a\u{1}", 300), ("a/", 2), ("b", 9)];
+        assert!(keys.map(|(name, counter)| register(&null(name), id(counter))).is_sorted());
+        let key = register(&null("a"), id(7));
+        assert_eq!((null_of(&key), version_id(&key)), (null("a"), id(7)));
+    }
+
+    #[test]
+    fn a_range_of_names_has_the_versions_of_just_those_names() {
+        let names = ["a", "a\u{1}", "a/", "ab", "b"].map(null);
+        let mut bounds = Vec::from(["", "a\0x", "\0"].map(null));
+        bounds.extend(names.iter().flat_map(|it| [it.clone(), successor(it), beyond(it)]));
+        bounds.push(beyond(&null("")));
+        for (start, end) in bounds.iter().flat_map(|it| bounds.iter().map(move |end| (it, end))) {
+            let range = start.clone()..end.clone();
+            for name in &names {
+                let has_it = versions_in(&range).contains(&register(name, id(1)));
+                assert_eq!(has_it, range.contains(name), "{name:?} in {range:?}");
+            }
+        }
+    }
+}
