@@ -30,7 +30,7 @@ of the same epochs waits for an operator, and `status` names the key. Nothing ch
 
 With the fixes, 897 fresh seeds of `cluster`, 208 of `forks` and 413 of `restores` had no failure. They seldom reach these paths.
 
-**Left.** A key has one place for a salvaged value. If an older one is there and can be read, an unreadable later one leaves only its scraps. That takes two lost puts of one key in a row.
+**Left.** A key has one place for a salvaged value. If an older one is there and can be read, an unreadable later one leaves only its scraps. That takes two lost puts of one key in a row. [It was closed later](a-second-place-for-a-salvaged-value.md).
 
 ## A presumed floor disputed live objects
 

@@ -57,7 +57,7 @@ pub(crate) async fn read(
     };
     for kind in [Kind::Object, Kind::Salvage].into_iter().filter(|_| key::is_salvaged(&owner)) {
         let is_wanted = |it: Stat| shares_block(it) && it.size_bytes() == value.size_bytes();
-        let found = read_at(store, &key::as_kind(key, kind), is_wanted, offset).await?;
+        let found = read_at(store, &key::as_kind(&owner, kind), is_wanted, offset).await?;
         if found.is_some() {
             return Ok(found);
         }

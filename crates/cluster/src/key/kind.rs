@@ -5,7 +5,9 @@
 
 use cairn_map::Level;
 
-use super::{PART_TAIL_BYTES, Parsed, SCRAP_TAIL_BYTES, TAGS_TAIL_BYTES, UPLOAD_TAIL_BYTES};
+use super::{
+    PART_TAIL_BYTES, Parsed, SCRAP_TAIL_BYTES, SPARE_TAIL_BYTES, TAGS_TAIL_BYTES, UPLOAD_TAIL_BYTES,
+};
 
 /// What a key holds. The numbers are stored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,6 +28,8 @@ pub enum Kind {
     Scrap = 6,
     /// The same of a part.
     PartScrap = 7,
+    /// A value that could not be read when it was to replace a salvaged one. It does so once it can.
+    Spare = 9,
 }
 
 /// Makes a function of each row, which says whether a key is of a kind with that property. It is
@@ -52,49 +56,49 @@ macro_rules! properties {
 }
 
 properties! {
-                            [Object Upload Part Salvage Tags Claim Scrap PartScrap]
+                            [Object Upload Part Salvage Tags Claim Scrap PartScrap Spare]
 
     /// A plain write is sent only in an epoch whose voters have reserved its version, and they
     /// remember it until it ends. So if it fails, it can be settled later.
-    has_tracked_writes      [yes    -      -    -       -    -     -     -        ]
+    has_tracked_writes      [yes    -      -    -       -    -     -     -         -    ]
 
     /// Conditional writes reach it through a claim: it may be retagged, completed, vetoed, or
     /// written again with the same bytes. Whatever rewrites it must take the claim too.
-    is_written_by_claims    [yes    -      -    -       -    -     -     -        ]
+    is_written_by_claims    [yes    -      -    -       -    -     -     -         -    ]
 
     /// Its body goes into the cache as it is written.
-    is_cached               [yes    -      -    -       -    -     -     -        ]
+    is_cached               [yes    -      -    -       -    -     -     -         -    ]
 
     /// Its date is shown to clients, so a disk remembers the date of a value that it deletes.
-    is_dated                [yes    -      -    -       -    -     -     -        ]
+    is_dated                [yes    -      -    -       -    -     -     -         -    ]
 
     /// A value of it shows that its bucket is not empty. So it reopens a bucket that is being
     /// removed, and may revive one that has been.
-    keeps_its_bucket        [yes    -      -    -       -    -     -     -        ]
+    keeps_its_bucket        [yes    -      -    -       -    -     -     -         -    ]
 
     /// If a version has no good copy, the value before it is kept under [`Kind::Salvage`], and
     /// its intact pieces under [`Kind::Scrap`].
-    is_salvaged             [yes    -      -    -       -    -     -     -        ]
+    is_salvaged             [yes    -      -    -       -    -     -     -         -    ]
 
     /// After a restore, a write or delete that only one disk has is checked against the members,
     /// and counts towards the digest that tells two images of a disk apart.
-    is_vetted_after_restore [yes    -      -    -       -    -     -     -        ]
+    is_vetted_after_restore [yes    -      -    -       -    -     -     -         -    ]
 
     /// A write from below a floor that the map has forgotten is disputed. The other kinds are
     /// reached only through one of these.
-    can_be_disputed         [yes    yes    -    -       -    yes   -     -        ]
+    can_be_disputed         [yes    yes    -    -       -    yes   -     -         -    ]
 
     /// Whoever reads it goes on to write another key. So it is handed over with its dispute.
-    causes_other_writes     [-      yes    -    -       -    yes   -     -        ]
+    causes_other_writes     [-      yes    -    -       -    yes   -     -         -    ]
 
     /// If an operator has given its write up, a disk that returns with it hands it over as disputed.
-    can_be_given_up         [yes    -      -    -       yes  -     -     -        ]
+    can_be_given_up         [yes    -      -    -       yes  -     -     -         -    ]
 
     /// A disk keeps a copy that it must hand over and cannot read, in case the fault passes.
-    is_kept_if_unreadable   [yes    -      yes  yes     yes  -     -     -        ]
+    is_kept_if_unreadable   [yes    -      yes  yes     yes  -     -     -         yes  ]
 
     /// Of two writes, the one that was born later came later. Salvaged values keep old versions.
-    is_ordered_by_birth     [yes    yes    yes  -       yes  yes   yes   yes      ]
+    is_ordered_by_birth     [yes    yes    yes  -       yes  yes   yes   yes       -    ]
 }
 
 impl Kind {
@@ -111,7 +115,7 @@ impl Kind {
     /// The feature level that must be active before such a key is written.
     pub(crate) fn level(self) -> Level {
         match self {
-            Self::Object | Self::Upload | Self::Part | Self::Salvage => Level::FIRST,
+            Self::Object | Self::Upload | Self::Part | Self::Salvage | Self::Spare => Level::FIRST,
             Self::Tags | Self::Claim | Self::Scrap | Self::PartScrap => Level::FIRST,
         }
     }
@@ -125,6 +129,7 @@ impl Kind {
             Self::Tags => TAGS_TAIL_BYTES,
             Self::Scrap => SCRAP_TAIL_BYTES,
             Self::PartScrap => PART_TAIL_BYTES + SCRAP_TAIL_BYTES,
+            Self::Spare => SPARE_TAIL_BYTES,
         }
     }
 
@@ -132,7 +137,7 @@ impl Kind {
     /// that they are kept under. `None` if no pieces are kept.
     pub(super) fn scraps(self) -> Option<(Self, Self)> {
         match self {
-            Self::Object | Self::Salvage => Some((Self::Object, Self::Scrap)),
+            Self::Object | Self::Salvage | Self::Spare => Some((Self::Object, Self::Scrap)),
             Self::Part => Some((Self::Part, Self::PartScrap)),
             Self::Upload | Self::Tags | Self::Claim | Self::Scrap | Self::PartScrap => None,
         }
@@ -143,7 +148,7 @@ impl Kind {
         match self {
             Self::Object => true,
             Self::Upload | Self::Part | Self::Salvage | Self::Tags | Self::Claim => false,
-            Self::Scrap | Self::PartScrap => false,
+            Self::Scrap | Self::PartScrap | Self::Spare => false,
         }
     }
 
@@ -154,6 +159,7 @@ impl Kind {
             Self::Upload => "an open upload of ",
             Self::Part => "a part of an open upload of ",
             Self::Salvage => "the salvaged value of ",
+            Self::Spare => "a later salvaged value of ",
             Self::Tags => "the tags of ",
             Self::Claim => "an unfinished conditional write of ",
             Self::Scrap => "a piece of a damaged copy of ",

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use cairn_disk::Priority;
-use cairn_store::{Header, Key, ObjectStat, Reader, Span, Stat, Version};
+use cairn_store::{Header, Key, Reader, Span, Stat, Version};
 
 use super::Replica;
 use crate::key::{self, Kind};
@@ -74,14 +74,12 @@ impl Replica {
                 let body = Body::whole(&self.node, key, stat, Priority::Background);
                 match Box::pin(self.stage(store, salvage.clone(), stat, None, body)).await {
                     Err(Refusal::Damaged | Refusal::Missing) => {
-                        // There is one place, and an older value that can be read keeps it.
-                        let held = store.stat(salvage.clone()).await?;
-                        if held.is_some_and(is_readable) {
-                            return Ok(());
-                        }
-                        let (to, from) = ((salvage.clone(), version), (key.clone(), version));
-                        handler.admit(&salvage, |_| store.link_as_it_is(to, from)).await?.await?;
-                        self.report_damage(salvage);
+                        // An older value that can be read keeps its place.
+                        let is_taken = store.stat(salvage.clone()).await?.is_some_and(is_readable);
+                        let place = if is_taken { key::spare(key, version) } else { salvage };
+                        let (to, from) = ((place.clone(), version), (key.clone(), version));
+                        handler.admit(&place, |_| store.link_as_it_is(to, from)).await?.await?;
+                        self.report_damage(place);
                         return Ok(());
                     }
                     staged => {
@@ -90,10 +88,8 @@ impl Replica {
                     }
                 }
             }
-            Some(ObjectStat { attributes, .. }) => {
-                let span = Span { range: 0..0, metadata: true, priority: Priority::Background };
-                let metadata = reader.read(span).await?.metadata.unwrap_or_default();
-                let header = Header { key: salvage.clone(), version, attributes, metadata };
+            Some(_) => {
+                let header = header_for(salvage.clone(), &reader).await?;
                 handler
                     .admit(&salvage, |_| store.link(header, vec![(key.clone(), version)]))
                     .await?
@@ -106,6 +102,31 @@ impl Replica {
         self.spread(route, &salvage, version, self.disk).await;
         Ok(())
     }
+
+    /// Makes the value at `spare`, which has been found intact, the one at `salvage` if it is newer.
+    pub(crate) async fn promote_spare(
+        self: &Arc<Self>,
+        spare: &Key,
+        salvage: &Key,
+    ) -> Result<(), Refusal> {
+        let route = self.node.route(spare)?;
+        let reader = self.store.open(spare.clone()).await?.ok_or(Refusal::Missing)?;
+        let (header, version) =
+            (header_for(salvage.clone(), &reader).await?, reader.stat().version);
+        let link = |_: &Route| self.store.link(header, vec![(spare.clone(), version)]);
+        self.handler(&route)?.admit(salvage, link).await?.await?;
+        self.spread(&route, salvage, version, self.disk).await;
+        Ok(())
+    }
+}
+
+/// The header that gives the value of `reader` to `key`.
+async fn header_for(key: Key, reader: &Reader) -> Result<Header, Refusal> {
+    let Stat { version, object } = *reader.stat();
+    let attributes = object.ok_or(Refusal::Missing)?.attributes;
+    let span = Span { range: 0..0, metadata: true, priority: Priority::Background };
+    let metadata = reader.read(span).await?.metadata.unwrap_or_default();
+    Ok(Header { key, version, attributes, metadata })
 }
 
 /// Whether it is a value that is not known to be damaged.

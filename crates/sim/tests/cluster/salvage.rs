@@ -238,6 +238,45 @@ fn a_member_keeps_the_value_before_a_loss_though_it_cannot_read_it_just_then() {
     }
 }
 
+/// The same, but an older value is still salvaged from an earlier loss. That is served until the fault
+/// passes, and both go once the key is put.
+#[test]
+fn a_member_keeps_that_value_too_if_an_older_one_is_salvaged_already() {
+    let rare_sweeps = |layout: &mut Layout| {
+        (layout.config.cache_bytes, layout.config.sweep_every) = (0, ms(40_000));
+    };
+    holds_with(rare_sweeps, async |stage| {
+        stage.client(WRITER).put(KEY, 300).await.expect("all are well");
+        stage.until_whole().await?;
+        lose_a_put_that_may_have_been_acknowledged(&stage).await?;
+        until("all have it", || [A, B, C].iter().all(|&it| salvage_at(&stage, it).is_some()))
+            .await?;
+        stage.client(READER).put(KEY, 1000).await.expect("all are there");
+        let (round, losses) = (stage.hold_rounds(B), trace::counted("loss-copied"));
+        lose_a_put_without(&stage, B, [A, C]).await;
+        let pass = rot_for_a_while(&stage, B, 900, 900).await;
+        meet_the_rot(&stage, B).await;
+        drop(round);
+        until("the loss is copied", || trace::counted("loss-copied") > losses).await?;
+        sleep(stage.layout.config.sweep_every * 2).await;
+        assert_eq!(salvaged_size(&stage).await, Ok(Some(300)));
+        pass();
+        sleep(stage.layout.config.sweep_every * 2).await;
+        assert_eq!(salvaged_size(&stage).await, Ok(Some(1000)));
+
+        stage.client(READER).put(KEY, 100).await.expect("all are there");
+        sleep(stage.layout.config.sweep_every * 2).await;
+        for node in [A, B, C] {
+            let page = stage.machine(node).replicas()[0].store.scan(Key::new(), None, 256).await;
+            for (key, stat) in page.expect("it is well").entries {
+                let is_kept = Kind::Salvage.is_kind_of(&key) || Kind::Spare.is_kind_of(&key);
+                assert!(!is_kept || stat.object.is_none(), "{key:?} is left");
+            }
+        }
+        Ok(())
+    });
+}
+
 /// A and C are made to have it as if it were a conditional write that they had finished again.
 #[test]
 fn a_member_keeps_its_unreadable_copy_of_a_value_whose_loss_has_a_later_born() {
