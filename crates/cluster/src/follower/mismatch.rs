@@ -7,7 +7,7 @@
 use cairn_map::registry::{Error, Position};
 use cairn_map::{Epoch, NodeId};
 
-use super::divergence::descends;
+use super::recovery::descends;
 use super::{FIRST_RETRY, Follower};
 use crate::message::{Call, Reply, Request, Response, Wire};
 use crate::policy::Backoff;

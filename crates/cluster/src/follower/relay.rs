@@ -10,7 +10,7 @@ use std::time::Duration;
 use cairn_map::registry::{Error, Position};
 use cairn_map::{Change, Map, NodeId};
 
-use super::divergence::descends;
+use super::recovery::descends;
 use super::{Follower, LONGEST_RETRY};
 use crate::Instant;
 use crate::message::{Call, Reply, Request, Response, Verdicts, Wire};

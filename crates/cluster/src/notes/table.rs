@@ -61,7 +61,7 @@ notes! {
     StampNote        b"stamp"       (),                  |it| (it.landmark.epoch.0, it.count);
 }
 
-/// Its name is an entry of the catalog, or a piece of one (`restore/catalog_names.rs`).
+/// Its name is an entry of the catalog, or a piece of one (`recovery/catalog_names.rs`).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogPiece;
 
@@ -82,11 +82,11 @@ pub struct DeletedDate {
     pub bound_s: u64,
 }
 
-/// The last rise of any floor before the disk last dropped tombstones (`restore/catalog.rs`).
+/// The last rise of any floor before the disk last dropped tombstones (`recovery/catalog.rs`).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FloorRise(pub Epoch);
 
-/// How far the disk has come in one partition (`restore/floor_notes.rs`).
+/// How far the disk has come in one partition (`recovery/floor_notes.rs`).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FloorNote {
     /// Counts the writes of such notes. Epochs would not do, as two histories may use the same.
@@ -115,7 +115,7 @@ pub enum Standing {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heard(pub Epoch);
 
-/// Its name is that of a node of the cluster (`restore/known_nodes.rs`).
+/// Its name is that of a node of the cluster (`recovery/known_nodes.rs`).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownNode;
 
@@ -123,7 +123,7 @@ pub struct KnownNode;
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScrubOpenings(pub u64);
 
-/// The history of the map that the disk's writes rest on (`restore/disk_vow.rs`).
+/// The history of the map that the disk's writes rest on (`recovery/disk_vow.rs`).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vow {
     /// The disk opens under no map that lacks it.
@@ -157,7 +157,7 @@ pub struct TimelineSkip {
     pub end: Epoch,
 }
 
-/// The count that shows whether the disk has been rolled back (`upkeep/disk/stamp.rs`).
+/// The count that shows whether the disk has been rolled back (`recovery/stamp.rs`).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StampNote {
     /// What the map has a copy of.

@@ -23,10 +23,9 @@ mod round;
 mod seal;
 mod search;
 mod source;
-mod witness;
 
 pub(super) use digests::Digests;
-pub(super) use hand_over::{HandOver, Unreadable};
+pub(super) use hand_over::{HandOver, Unreadable, is_there, live_members};
 pub(super) use listing::PAGE_ENTRIES;
 pub(super) use partial_writes::PartialWrites;
 pub(super) use round::Lane;

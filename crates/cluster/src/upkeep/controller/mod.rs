@@ -21,7 +21,7 @@ use super::operate::stored_bytes;
 use crate::Instant;
 use crate::jobs::{Blocker, Job};
 use crate::message::{Answer, Question};
-use crate::restore::NO_MAJORITY;
+use crate::recovery::NO_MAJORITY;
 
 /// How many partitions may be joining one disk for no more urgent reason than balance.
 const IDLE_JOINS: usize = 32;

@@ -14,7 +14,7 @@ use cairn_store::{Error, Handle, Key};
 use super::open::{DiskOpener, OpenFailure, unratified};
 use crate::floors::whole_of;
 use crate::key;
-use crate::restore::{DiskVow, FloorNotes};
+use crate::recovery::{DiskVow, FloorNotes};
 use crate::upkeep::Host;
 use crate::upkeep::anti_entropy::PAGE_ENTRIES;
 

@@ -7,8 +7,8 @@ use cairn_map::{Epoch, Map};
 use cairn_store::{Error, Handle};
 
 use super::ServingDisk;
-use super::stamp::Stamp;
 use crate::notes::{self, Heard};
+use crate::recovery::Stamp;
 use crate::upkeep::Host;
 
 impl ServingDisk {

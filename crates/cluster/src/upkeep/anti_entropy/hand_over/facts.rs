@@ -13,8 +13,8 @@ use crate::coordinator::Veto;
 use crate::entry::counts;
 use crate::key::{self, Kind};
 use crate::message::{Answer, Question, Refusal};
+use crate::recovery::Stamp;
 use crate::route::{Route, Seat};
-use crate::upkeep::disk::Stamp;
 
 impl HandOver<'_> {
     /// What the map of this pass says about an entry.

@@ -32,7 +32,7 @@ use cairn_store::{Handle, Key, Stat};
 use futures::future::join_all;
 
 use self::decision::Glance;
-pub(super) use self::facts::{is_there, live_members};
+pub(in crate::upkeep) use self::facts::{is_there, live_members};
 use self::settle::Fate;
 use self::silent::Silent;
 use self::unreadable::KeptCopy;

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use cairn_map::{Disk, DiskId, Epoch, Landmark, Map, REPLICAS, Rule};
 use futures::future::{select, try_join_all};
 
-use super::Host;
-use super::disk::Slot;
-use super::host::Phase;
+use crate::upkeep::Host;
+use crate::upkeep::disk::Slot;
+use crate::upkeep::host::Phase;
 
 /// Those of a node's disks that vote in some partition. Finding them may take a pass over all their
 /// partitions, so it is done once for each map, however many nodes ask.
 #[derive(Default)]
-pub(super) struct Voters {
+pub(in crate::upkeep) struct Voters {
     epoch: Epoch,
     disks: Vec<DiskId>,
 }
@@ -21,7 +21,7 @@ pub(super) struct Voters {
 impl Host {
     /// Brings this node's disks and its map level, from `under` on, and gives the map's shape.
     /// `None` unless it can speak for its disks, as they may remember more than its folder.
-    pub(super) async fn sync_catalogs(&self, under: Landmark) -> Option<Landmark> {
+    pub(in crate::upkeep) async fn sync_catalogs(&self, under: Landmark) -> Option<Landmark> {
         self.phase.until(|phase| *phase >= Phase::Running).await;
         self.slots.until(|slots| slots.values().all(Slot::has_been_tried)).await;
         self.node.catch_up(under.epoch).await;

@@ -14,11 +14,11 @@ use cairn_map::{Epoch, Landmark};
 use cairn_store::{Error, Handle};
 use parking_lot::Mutex;
 
+use super::DiskVow;
 use crate::Node;
 use crate::notes::{self, StampNote};
-use crate::restore::DiskVow;
 
-pub(in crate::upkeep) struct Stamp {
+pub(crate) struct Stamp {
     count: Mutex<u64>,
     /// Where the node's map was when it was last raised before this opening, or the disk's vow if
     /// that is later. The epoch alone would not do, as a restored registry may have come as far by
@@ -26,7 +26,7 @@ pub(in crate::upkeep) struct Stamp {
     pub seen: Landmark,
     /// Since when the disk has noted each partition that it leaves. An earlier release did not.
     notes_since: OnceLock<Epoch>,
-    /// Whether it was last raised, before this opening, by a release that notes [acceptances](super::heard).
+    /// Whether it was last raised, before this opening, by a release that notes [acceptances](notes::Heard).
     pub notes_acceptances: bool,
     /// The last rebuild of the map that has admitted the disk's history.
     pub admitted_under: Epoch,

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use cairn_map::{Disk, Map, Node, NodeId, VoterRole};
 
-use super::Host;
 use super::vouching::{abridge, has_opened};
 use crate::NodeReport;
 use crate::message::Answer;
+use crate::upkeep::Host;
 
 impl Host {
     /// Going by the nodes' `answers` to [`Question::Report`](crate::message::Question::Report).
-    pub(super) fn cold_start_warning(
+    pub(in crate::upkeep) fn cold_start_warning(
         &self,
         map: &Map,
         answers: &[(NodeId, Option<Answer>)],

@@ -1,4 +1,4 @@
-//! Passing on a forgotten floor, where its [witness](crate::restore::FloorNotes) has no seat.
+//! Passing on a forgotten floor, where its [witness](crate::recovery::FloorNotes) has no seat.
 //!
 //! Only its keys show which of the members' values were deleted, and it is about to forget them. So
 //! it first makes witnesses of the members:
@@ -12,12 +12,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_map::{DiskId, Map, PartitionId};
 use cairn_store::{Handle, Key, Stat};
 
-use super::hand_over::{is_there, live_members};
-use super::{HandOver, PAGE_ENTRIES};
 use crate::floors::Floors;
 use crate::key;
 use crate::message::{Answer, Listing, Op, Question, Slices};
 use crate::upkeep::Host;
+use crate::upkeep::anti_entropy::{HandOver, PAGE_ENTRIES, is_there, live_members};
 
 /// The members that are to become witnesses, and in which partitions.
 type Heirs = BTreeMap<DiskId, BTreeSet<PartitionId>>;

@@ -9,15 +9,15 @@ use std::sync::Arc;
 
 use cairn_map::{Change, Disk, Epoch, Map, PartitionSet, Refusal};
 
-use super::Host;
-use super::disk::Slot;
 use crate::OperationError;
 use crate::follower::ProposeError;
 use crate::jobs::Blocker;
-use crate::restore::known_nodes;
+use crate::recovery::known_nodes;
+use crate::upkeep::Host;
+use crate::upkeep::disk::Slot;
 
 impl Host {
-    pub(super) async fn keep_answering_roll_calls(self: &Arc<Self>) {
+    pub(in crate::upkeep) async fn keep_answering_roll_calls(self: &Arc<Self>) {
         let name = &self.name;
         let job = self.node.job("roll-call", None, "times");
         let is_called = |map: &Map| map.is_unheard(name) && map.partition_count() > 0;
@@ -71,7 +71,7 @@ impl Host {
 
     /// Done when a rebuilt map knows who has left this node's partitions, going by the map that it had
     /// saved when it started. A rebuild does not ask a node that is unknown, or at a new address.
-    pub(super) async fn recall_leavings(&self) -> Result<(), ProposeError> {
+    pub(in crate::upkeep) async fn recall_leavings(&self) -> Result<(), ProposeError> {
         let map = self.node.map();
         let changes = self.guard.untold_leavings(&map);
         if changes.is_empty() {
@@ -88,7 +88,11 @@ impl Host {
     }
 
     /// Done when the roll call has all the `nodes` that a disk knows of.
-    pub(super) async fn call_nodes(&self, mut nodes: BTreeSet<String>, map: &Map) -> Option<()> {
+    pub(in crate::upkeep) async fn call_nodes(
+        &self,
+        mut nodes: BTreeSet<String>,
+        map: &Map,
+    ) -> Option<()> {
         nodes.retain(|node| !self.node.peek_map().has_called(node));
         if nodes.is_empty() {
             return Some(());
@@ -103,7 +107,7 @@ impl Host {
     }
 
     /// Stops waiting for those of `nodes` that have not answered, and says whether there were any.
-    pub(super) async fn excuse_from_roll_call(
+    pub(in crate::upkeep) async fn excuse_from_roll_call(
         &self,
         nodes: impl Iterator<Item = &String>,
     ) -> Result<bool, OperationError> {

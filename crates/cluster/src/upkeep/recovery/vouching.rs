@@ -21,10 +21,10 @@ use cairn_map::registry::{Error, Run, RunId};
 use cairn_map::{Change, Disk, Epoch, Map, Node, NodeId, Refusal, Rule, VoterRole};
 use futures::future::join_all;
 
-use super::Host;
-use super::disk::Slot;
 use crate::jobs::Blocker;
 use crate::message::{Answer, Question};
+use crate::upkeep::Host;
+use crate::upkeep::disk::Slot;
 use crate::{Instant, NodeReport, OperationError, ProposeError, Trust};
 
 /// How many nodes or disks a message names.
@@ -37,18 +37,18 @@ const GRACE_PERIODS: u32 = 2;
 type MajoritySince = Option<(RunId, Instant)>;
 
 impl Host {
-    pub(super) fn trust(&self) -> Trust {
+    pub(in crate::upkeep) fn trust(&self) -> Trust {
         self.trust.read(|trust| *trust)
     }
 
-    pub(super) fn set_trust(&self, trust: Trust) {
+    pub(in crate::upkeep) fn set_trust(&self, trust: Trust) {
         self.guard.abstains.store(!matches!(trust, Trust::Believed(_)), SeqCst);
         self.trust.update(|it| *it = trust);
     }
 
     /// For a node that starts, and has read its `last` report. If that names the run which still goes
     /// on, it was written in that run, and so really is the last.
-    pub(super) async fn decide_whether_to_wait(
+    pub(in crate::upkeep) async fn decide_whether_to_wait(
         &self,
         last: Option<&NodeReport>,
     ) -> Result<(), Error> {
@@ -66,7 +66,7 @@ impl Host {
         Ok(())
     }
 
-    pub(super) async fn keep_following_runs(&self) {
+    pub(in crate::upkeep) async fn keep_following_runs(&self) {
         let job = self.node.job("follow-restarts", None, "times");
         loop {
             if self.trust().waits() {
@@ -120,7 +120,7 @@ impl Host {
     }
 
     /// The controller's part. Its checks also keep the registry's record of its run up to date.
-    pub(super) async fn keep_vouching(&self) {
+    pub(in crate::upkeep) async fn keep_vouching(&self) {
         let (registry, job) = (&self.node.env.registry, self.node.job("vouch", None, "times"));
         let (mut check_due, mut majority_since) = (self.node.now(), None);
         loop {
@@ -230,7 +230,7 @@ impl Host {
     }
 
     /// Takes an operator's word that the registry was not restored, unless it or a node knows better.
-    pub(super) async fn trust_registry(&self) -> Result<(), OperationError> {
+    pub(in crate::upkeep) async fn trust_registry(&self) -> Result<(), OperationError> {
         let run = self.node.env.registry.check_run().await?;
         if run.shows_restore && is_refused(&self.node.map(), run, &self.trusts().await?) {
             return Err(OperationError::RegistryShowsRestore);
@@ -247,7 +247,10 @@ impl Host {
 
     /// The word works at once, even while nodes wait and can ratify nothing. Taking it back must
     /// outlast a rebuild of the registry.
-    pub(super) async fn set_never_restored(&self, is_so: bool) -> Result<(), OperationError> {
+    pub(in crate::upkeep) async fn set_never_restored(
+        &self,
+        is_so: bool,
+    ) -> Result<(), OperationError> {
         let change = Change::SetNeverRestored { is_never_restored: is_so };
         let made = match is_so {
             true => self.node.propose(change).await,
@@ -261,7 +264,7 @@ impl Host {
     }
 
     /// Why this node does not agree.
-    pub(super) fn vouching_problems(&self, map: &Map) -> Vec<String> {
+    pub(in crate::upkeep) fn vouching_problems(&self, map: &Map) -> Vec<String> {
         if self.trust() != Trust::Waiting {
             return Vec::new();
         }
@@ -277,7 +280,7 @@ impl Host {
     }
 
     /// Who waits for whom, going by the nodes' `answers` to [`Question::Report`], and what to do.
-    pub(super) async fn vouching_trouble(
+    pub(in crate::upkeep) async fn vouching_trouble(
         &self,
         map: &Map,
         answers: &[(NodeId, Option<Answer>)],
@@ -350,7 +353,7 @@ fn is_heard(trusts: &BTreeMap<NodeId, Trust>, node: NodeId, run: RunId) -> bool 
     kept_running(trusts, node, run) || trusts.get(&node) == Some(&Trust::Agrees(run))
 }
 
-pub(super) fn has_opened(disk: &Disk) -> bool {
+pub(in crate::upkeep) fn has_opened(disk: &Disk) -> bool {
     disk.opened_at > Epoch(0)
 }
 
@@ -359,7 +362,7 @@ fn names(nodes: &[&Node]) -> String {
 }
 
 /// The first few of `names`, and how many more there are.
-pub(super) fn abridge(names: &[String]) -> String {
+pub(in crate::upkeep) fn abridge(names: &[String]) -> String {
     match names.split_at_checked(MAX_NAMES) {
         Some((named, more @ [_, ..])) => format!("{} and {} more", named.join(", "), more.len()),
         _ => names.join(", "),

@@ -8,10 +8,10 @@ use std::collections::BTreeSet;
 use cairn_map::{Disk, DiskId, Loss, Map, Presence};
 use parking_lot::Mutex;
 
-use super::Host;
-use super::disk::Slot;
+use crate::upkeep::Host;
+use crate::upkeep::disk::Slot;
 
-pub(super) struct UnreadDrives {
+pub(in crate::upkeep) struct UnreadDrives {
     /// The paths that did not open when the node started.
     absent: Vec<String>,
     /// The disks that had been declared lost when the wait began. Each may have been replaced since.
@@ -26,12 +26,12 @@ impl UnreadDrives {
 
 impl Host {
     /// From now on, to declare a disk lost is to say that the drive at its path has nothing.
-    pub(super) fn begin_to_wait_for_drives(&self, map: &Map) {
+    pub(in crate::upkeep) fn begin_to_wait_for_drives(&self, map: &Map) {
         *self.unread_drives.declared_before.lock() = self.declared(map).map(|it| it.id).collect();
     }
 
     /// The paths of those that no operator has written off since.
-    pub(super) fn unread_drives(&self, map: &Map) -> Vec<String> {
+    pub(in crate::upkeep) fn unread_drives(&self, map: &Map) -> Vec<String> {
         let waits = self.trust().waits();
         let mut paths = self.drives_absent_or(|slot| slot.is_unread(waits));
         let before = self.unread_drives.declared_before.lock();
@@ -42,7 +42,7 @@ impl Host {
     }
 
     /// Those that would be unread if this node had to wait at its next start.
-    pub(super) fn unreadable_drives(&self) -> Vec<String> {
+    pub(in crate::upkeep) fn unreadable_drives(&self) -> Vec<String> {
         self.drives_absent_or(|slot| slot.is_failing() || slot.is_foreign)
     }
 
@@ -55,7 +55,7 @@ impl Host {
     }
 
     /// What to do about those at whose paths the map has no disk to miss.
-    pub(super) fn unread_drive_problems(&self, map: &Map) -> Vec<String> {
+    pub(in crate::upkeep) fn unread_drive_problems(&self, map: &Map) -> Vec<String> {
         if !self.trust().waits() && !map.is_unheard(&self.name) {
             return Vec::new();
         }

@@ -1,17 +1,19 @@
-//! Protection from a registry that is lost, or restored from a backup.
+//! The guards against a registry, a machine or a disk that is restored from a backup.
 //!
 //! A restored registry can give the map a second history. So each node durably [vows](vows) to keep
 //! to its own, and a change of shape is acted on only once the vows of most nodes have
 //! [ratified](ratify) it. Each node also [archives](archive) the map, so that the registry can be
-//! [rebuilt](rebuild). Refusing the log of another history is part of following it, and is in
-//! `follower/divergence.rs`.
+//! [rebuilt](rebuild).
 //!
 //! The nodes' folders can go back too, so each disk keeps a [vow](disk_vow) and a [catalog] of the
 //! buckets. A node [confirms](confirm) its own catalog with most others before it first uses it, and
 //! before it says that there is no such bucket.
 //!
 //! Each disk also notes its partitions' [floors](floor_notes) and the [nodes](known_nodes). A disk that
-//! goes back is found out by the notes of `flush_notes.rs`.
+//! goes back is found out by its [stamp], and by the notes of `flush_notes.rs`.
+//!
+//! Two parts lie in other layers, under the same name. `follower/recovery.rs`, below this one, refuses
+//! the log of another history. `upkeep/recovery/`, above it, has the jobs that run after a restore.
 
 mod archive;
 mod catalog;
@@ -25,6 +27,7 @@ mod monitor;
 mod ratifier;
 mod ratify;
 mod rebuild;
+mod stamp;
 mod vows;
 
 use std::sync::atomic::Ordering::SeqCst;
@@ -42,6 +45,7 @@ use self::flush_notes::FlushNotes;
 use self::monitor::MonitoredArchive;
 pub(crate) use self::ratifier::NO_MAJORITY;
 pub use self::rebuild::found;
+pub(crate) use self::stamp::Stamp;
 use crate::single_flight::SingleFlight;
 use crate::{Node, Upkeep};
 

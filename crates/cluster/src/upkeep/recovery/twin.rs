@@ -17,9 +17,9 @@ use cairn_map::{Disk, DiskId, Epoch, Map, NodeId, PartitionId, Presence};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
-use super::Host;
 use crate::follower::IdentityLost;
 use crate::message::{Answer, ProcessId, Question};
+use crate::upkeep::Host;
 use crate::{Instant, NodeReport};
 
 /// How many peers are asked whom they reach.
@@ -27,7 +27,7 @@ const PEERS_ASKED: usize = 3;
 
 /// What this process has seen of others that report as its node.
 #[derive(Default)]
-pub(super) struct TwinWatch {
+pub(in crate::upkeep) struct TwinWatch {
     /// The last one whose report has replaced one of this process.
     pub twin: Option<ProcessId>,
     /// When this process last reported, unless another has since.
@@ -43,7 +43,7 @@ pub(super) struct TwinWatch {
 impl Host {
     /// Notes a report that the registry has taken. A long gap counts as one period, since whatever
     /// held this process up may have held up a twin too.
-    pub(super) fn count_quiet_time(&self) {
+    pub(in crate::upkeep) fn count_quiet_time(&self) {
         let now = self.node.now();
         self.twin_watch.update(|watch| {
             let gap = watch.reported_at.replace(now).map(|last| now - last);
@@ -53,7 +53,7 @@ impl Host {
     }
 
     /// Looks at the report that is about to be replaced. An error if this process must end instead.
-    pub(super) fn watch_for_twin(&self, last: &NodeReport) -> Result<(), IdentityLost> {
+    pub(in crate::upkeep) fn watch_for_twin(&self, last: &NodeReport) -> Result<(), IdentityLost> {
         if last.process == self.process {
             return Ok(());
         }
@@ -83,7 +83,7 @@ impl Host {
     }
 
     /// Apart from the reports, since a twin would find itself alone if a slow peer held those up.
-    pub(super) async fn keep_asking_about_twins(&self) {
+    pub(in crate::upkeep) async fn keep_asking_about_twins(&self) {
         loop {
             self.twin_watch.until(|watch| watch.must_ask_peers).await;
             self.twin_watch.update(|watch| watch.must_ask_peers = false);
@@ -94,7 +94,9 @@ impl Host {
     /// An error if calls to this node go to another process, which serves disks, and no fewer than
     /// this one; or which has them all, if this one would not be missed. The first peer that can tell
     /// decides, so one that is down holds up no start.
-    pub(super) async fn give_way_if_peers_reach_a_twin(&self) -> Result<(), IdentityLost> {
+    pub(in crate::upkeep) async fn give_way_if_peers_reach_a_twin(
+        &self,
+    ) -> Result<(), IdentityLost> {
         let map = self.node.map();
         let mut peers: Vec<NodeId> = map.node_ids().filter(|&id| id != self.id()).collect();
         peers.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));
@@ -114,7 +116,7 @@ impl Host {
 
     /// Whether each disk that the map has for this node is here, however old. `None` while a drive has
     /// yet to be read.
-    pub(super) fn has_every_disk(&self) -> Option<bool> {
+    pub(in crate::upkeep) fn has_every_disk(&self) -> Option<bool> {
         let map = self.node.map();
         let mut disks = map.disks_of(self.id()).filter(|it| it.opened_at > Epoch(0));
         self.slots.read(|slots| {
@@ -161,12 +163,12 @@ impl Host {
     }
 
     /// Whether what this process finds on its drives may be held against the node's disks.
-    pub(super) fn is_alone(&self) -> bool {
+    pub(in crate::upkeep) fn is_alone(&self) -> bool {
         self.twin_watch.read(|watch| watch.is_alone)
     }
 
     /// Done when that is so. If it takes much longer than it should, gives the reason instead.
-    pub(super) async fn until_alone(&self) -> Result<(), String> {
+    pub(in crate::upkeep) async fn until_alone(&self) -> Result<(), String> {
         let runtime = &self.node.env.runtime;
         let time_left = |watch: &TwinWatch| {
             let since = watch.reported_at.map_or(Duration::ZERO, |at| self.node.now() - at);
