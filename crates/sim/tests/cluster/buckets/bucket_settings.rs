@@ -1,0 +1,137 @@
+//! A map that has gone back revives no setting that was withdrawn, and loses none that is kept.
+
+use bytes::Bytes;
+use cairn_cluster::key;
+use cairn_map::{BucketId, Map, NodeId, Rule, Setting, Settings};
+use cairn_sim::Violation;
+use cairn_sim::cluster::{Crash, until_nothing};
+use cairn_store::{Key, Version};
+
+use crate::buckets::catalogs::{Backup, NAME, create};
+use crate::disks::full_disks::{fill, unfill};
+use crate::stage::*;
+
+/// Longer than a key of the store may be.
+fn long_tags(byte: u8) -> Bytes {
+    vec![byte; 3000].into()
+}
+
+fn open_to_all() -> Settings {
+    Settings { public_read: true, cors: "anybody".into(), tags: long_tags(1) }
+}
+
+fn only_tags(tags: Bytes) -> Settings {
+    Settings { tags, ..Settings::default() }
+}
+
+async fn configure(stage: &Stage, bucket: BucketId, settings: Settings) {
+    for setting in settings.all() {
+        set(stage, bucket, setting).await;
+    }
+}
+
+async fn set(stage: &Stage, bucket: BucketId, setting: Setting) {
+    let writer = stage.machine(WRITER);
+    let made =
+        writer.perform(async move |host| host.coordinator().configure(bucket, setting).await);
+    made.await.expect("it runs").expect("all is well");
+}
+
+/// Asks READER until it answers. Its very first answer must be right.
+async fn expect(stage: &Stage, expected: Settings) -> Played {
+    let mut found = None;
+    until_nothing(async || {
+        let find = |map: &Map| map.bucket_named(NAME).map(|it| it.settings.clone()).ok_or(());
+        let reader = stage.machine(READER);
+        let answer = reader.perform(async move |host| host.coordinator().look_up(find).await).await;
+        found = answer.and_then(Result::ok);
+        found.is_none().then(|| "no answer".into())
+    })
+    .await?;
+    let is_right = found == Some(Ok(expected));
+    is_right
+        .then_some(())
+        .ok_or(Violation(format!("the cluster went back on a setting: {found:?}")))
+}
+
+/// The power fails as soon as the last change is answered, and C has heard of none.
+async fn restore_after_setting(stage: Stage, later: Settings, expected: Settings) -> Played {
+    let bucket = create(&stage).await.id;
+    configure(&stage, bucket, open_to_all()).await;
+    let backup = Backup::of(&stage).await;
+    stage.machine(C).crash(Crash::Power);
+    configure(&stage, bucket, later).await;
+    backup.restore(&stage);
+    stage.machines().iter().for_each(|machine| machine.start());
+    expect(&stage, expected).await?;
+
+    configure(&stage, bucket, open_to_all()).await;
+    stage.restart(C);
+    stage.until_whole().await?;
+    expect(&stage, open_to_all()).await
+}
+
+#[test]
+fn a_restored_registry_brings_no_withdrawn_setting_back() {
+    holds_thanks_to(Rule::Catalogs, async |stage| {
+        restore_after_setting(stage, Settings::default(), Settings::default()).await
+    });
+}
+
+#[test]
+fn a_restored_registry_has_the_last_tags_and_no_cors_rules_that_were_replaced() {
+    holds_thanks_to(Rule::Catalogs, async |stage| {
+        let later = Settings { cors: "few".into(), ..only_tags(long_tags(2)) };
+        restore_after_setting(stage, later, only_tags(long_tags(2))).await
+    });
+}
+
+#[test]
+fn a_bucket_that_only_full_disks_remember_comes_back_with_its_tags_and_private() {
+    holds(async |stage| {
+        let backup = Backup::of(&stage).await;
+        let bucket = create(&stage).await.id;
+        for node in [A, B, C] {
+            fill(&stage, node, 0).await;
+        }
+        configure(&stage, bucket, open_to_all()).await;
+        backup.rebuild(&stage).await?;
+        expect(&stage, only_tags(long_tags(1))).await?;
+        stage.until_whole().await?;
+        for node in [A, B, C] {
+            unfill(&stage, node).await;
+        }
+        Ok(())
+    });
+}
+
+async fn pieces_on(stage: &Stage, node: NodeId) -> Option<Vec<Key>> {
+    let store = stage.machine(node).replicas().first()?.store.clone();
+    let page = store.scan(key::local(b"catalog/\xff"), Some(key::local(b"catalog0")), 100).await;
+    Some(page.ok()?.entries.into_iter().map(|(key, _)| key).collect())
+}
+
+#[test]
+fn a_disk_keeps_only_the_last_tags_and_drops_what_a_crash_has_left_of_others() {
+    holds(async |stage| {
+        let bucket = create(&stage).await.id;
+        let until_a_has = async |count| {
+            until_nothing(async || {
+                let pieces = pieces_on(&stage, A).await.map(|it| it.len());
+                (pieces != Some(count)).then(|| format!("A has {pieces:?} pieces"))
+            })
+            .await
+        };
+        set(&stage, bucket, Setting::Tags(long_tags(1))).await;
+        until_a_has(3).await?;
+        let torn = pieces_on(&stage, A).await.expect("it is well").remove(0);
+        set(&stage, bucket, Setting::Tags("short".into())).await;
+        until_a_has(0).await?;
+
+        let store = stage.machine(A).replicas()[0].store.clone();
+        store.delete(torn, Version::default()).await.expect("it has room");
+        stage.restart(A);
+        until_a_has(0).await?;
+        expect(&stage, only_tags("short".into())).await
+    });
+}

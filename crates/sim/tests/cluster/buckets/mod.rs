@@ -1,0 +1,6 @@
+//! Buckets and their settings: removing them, and the catalog that outlasts a restore.
+
+pub mod bucket_removal;
+pub mod bucket_settings;
+pub mod catalogs;
+pub mod returning_buckets;

@@ -1,0 +1,9 @@
+//! One disk is full, fails, rots, goes back in time or is in the wrong place.
+
+pub mod displaced_disks;
+pub mod full_disks;
+pub mod late_writes;
+pub mod misplaced_disks;
+pub mod roll_backs;
+pub mod scrubs;
+pub mod unreadable_disks;

@@ -1,0 +1,7 @@
+//! A partition or an object has lost two copies or more.
+
+pub mod accepted_losses;
+pub mod accepting;
+pub mod remains;
+pub mod salvage;
+pub mod survivors;

@@ -1,0 +1,9 @@
+//! Operators' commands, large clusters and upgrades.
+
+pub mod commands;
+pub mod growth;
+pub mod old_notes;
+pub mod scale;
+pub mod unknown_kinds;
+pub mod unsafe_layouts;
+pub mod upgrades;

@@ -1,0 +1,5 @@
+//! The simulator notices what it should.
+
+pub mod excuses;
+pub mod planted_faults;
+pub mod rules;

@@ -1,0 +1,10 @@
+//! What is still served while nodes are down, hung or cut off.
+
+pub mod availability;
+pub mod broken_nodes;
+pub mod hung_peers;
+pub mod no_majority;
+pub mod power_cuts;
+pub mod readiness;
+pub mod severed;
+pub mod waiting_requests;

@@ -1,0 +1,12 @@
+//! Gets, puts, conditional writes and listings, when their steps race or are cut short.
+
+pub mod answered_writes;
+pub mod conditions;
+pub mod counterexamples;
+pub mod failed_completions;
+pub mod failed_puts;
+pub mod horizon;
+pub mod late_news;
+pub mod listings;
+pub mod stranded_bodies;
+pub mod tagged_objects;
