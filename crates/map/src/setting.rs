@@ -87,7 +87,13 @@ impl Settings {
     /// Each setting, whether it is on or off.
     pub fn all(&self) -> impl Iterator<Item = Setting> + use<> {
         let Self { public_read, cors, tags, versioning } = self.clone();
-        [Setting::PublicRead(public_read), Setting::Cors(cors), Setting::Tags(tags), Setting::Versioning(versioning)].into_iter()
+        [
+            Setting::PublicRead(public_read),
+            Setting::Cors(cors),
+            Setting::Tags(tags),
+            Setting::Versioning(versioning),
+        ]
+        .into_iter()
     }
 
     /// Sets one, and gives what it was.
@@ -126,7 +132,8 @@ mod tests {
             any::<bool>().prop_map(Setting::PublicRead),
             value().prop_map(Setting::Cors),
             value().prop_map(Setting::Tags),
-            prop::sample::select(&[Versioning::Enabled, Versioning::Suspended][..]).prop_map(Setting::Versioning),
+            prop::sample::select(&[Versioning::Enabled, Versioning::Suspended][..])
+                .prop_map(Setting::Versioning),
         ]
     }
 

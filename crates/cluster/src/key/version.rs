@@ -30,10 +30,12 @@ pub fn version_id(register: &[u8]) -> VersionId {
 
 /// Where the null version is kept of the name of `register`.
 pub fn null_of(register: &Key) -> Key {
-    match is_version(register) {
-        true => as_kind(&register[..register.len() - VERSION_TAIL_BYTES], Kind::Object),
-        false => register.clone(),
+    if !is_version(register) {
+        return register.clone();
     }
+    let mut key = register[..register.len() - VERSION_TAIL_BYTES].to_vec();
+    key[HEAD_BYTES - 1] = Kind::Object as u8;
+    key.into()
 }
 
 /// Where `register` stands among those of its name, while it holds `version`.

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use super::{Applied, require};
-use crate::{AfterRestore, Bucket, BucketId, Disk, Epoch, Map, ModeChanges, Privilege, Refusal, Setting};
+use crate::{
+    AfterRestore, Bucket, BucketId, Disk, Epoch, Map, ModeChanges, Privilege, Refusal, Setting,
+};
 
 /// Every disk writes all [kept](AfterRestore::Kept) settings, even if it is full, and one that has
 /// used up its reserve cannot serve. So together they may take one byte in so many of the smallest.
