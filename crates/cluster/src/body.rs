@@ -100,10 +100,6 @@ impl Body {
         Self::new(node, key.clone(), stat, ByteRange::ALL, priority)
     }
 
-    pub(crate) fn key(&self) -> &Key {
-        &self.key
-    }
-
     pub(crate) fn value(&self) -> Stat {
         self.value
     }

@@ -2,7 +2,8 @@
 
 use std::ops::Deref;
 
-use cairn_map::{DiskId, Epoch, Landmark, Map, Member, Members, REPLICAS};
+use cairn_map::{DiskId, Epoch, Landmark, Map, Member, Members, ModeChanges, REPLICAS, Versioning};
+use cairn_store::Key;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::key;
@@ -15,8 +16,10 @@ pub(crate) const MAX_SEATS: usize = REPLICAS + 1;
 pub(crate) type Seat = usize;
 
 /// The member that gets of `key` ask first, whoever asks, so that the nodes' caches add up.
-pub(crate) fn home_seat(key: &[u8]) -> Seat {
-    (xxh3_64(key) % REPLICAS as u64) as Seat
+/// All versions of a name have the same.
+pub(crate) fn home_seat(key: &Key) -> Seat {
+    let hash = if key::is_version(key) { xxh3_64(&key::null_of(key)) } else { xxh3_64(key) };
+    (hash % REPLICAS as u64) as Seat
 }
 
 /// The members of a key's partition.
@@ -25,6 +28,9 @@ pub(crate) struct Route {
     members: Members,
     map_epoch: Epoch,
     landmark: Landmark,
+    /// The bucket's mode, which is the same throughout the partition's epoch.
+    pub versioning: Versioning,
+    pub mode_changes: ModeChanges,
 }
 
 impl Route {
@@ -32,11 +38,15 @@ impl Route {
     pub fn of(map: &Map, key: &[u8]) -> Option<Self> {
         let mut members = map.members(key::partition(map, key)?)?;
         members.doubt = members.doubt.filter(|&doubt| key::may_predate(map, key, doubt));
-        if key::is_in_doubted_bucket(map, key) {
+        let bucket = key::bucket_of(key).and_then(|id| map.bucket(id));
+        if bucket.is_some_and(|it| it.in_doubt) {
             // Epochs of two histories cannot tell which of its versions came after the removal.
             members.doubt = Some(Epoch(u64::MAX));
         }
-        Some(Self { landmark: map.landmark(members.basis), members, map_epoch: map.epoch() })
+        let (versioning, mode_changes) =
+            bucket.map(|it| (it.settings.versioning, it.mode_changes)).unwrap_or_default();
+        let (landmark, map_epoch) = (map.landmark(members.basis), map.epoch());
+        Some(Self { members, map_epoch, landmark, versioning, mode_changes })
     }
 
     /// The seats of the disks that are not lost.

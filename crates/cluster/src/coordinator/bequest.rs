@@ -38,7 +38,7 @@ impl Coordinator {
     /// Done when the disks that have answered are a quorum of voters in every partition of the
     /// latest map. One that joins later hears from them in its round, so what it said before that round
     /// does not count.
-    async fn ask_every_partition(
+    pub(super) async fn ask_every_partition(
         self: &Arc<Self>,
         op: Op,
         mut take: impl FnMut(Reply),

@@ -12,8 +12,9 @@ use cairn_store::{Key, Version};
 use super::claim::{Claim, Ending, Proposer, Replaced, Write};
 use super::quorum_read::Goal;
 use super::reserve::Author;
+use super::versions::Placement;
 use crate::message::{EntryFor, Source};
-use crate::{Condition, Coordinator, Error, ObjectInfo, UploadId, key};
+use crate::{Condition, Coordinator, Error, ObjectInfo, UploadId, VersionId, key};
 
 /// The parts that a client has listed, each by number and ETag.
 type Listed = [(u16, [u8; 16])];
@@ -110,27 +111,32 @@ impl Coordinator {
             if size_bytes < self.node.config.min_part_bytes {
                 self.require_room_for_entry(&key, EntryFor::Ending).await?;
             }
-            let (replaces, (version, dating)) = match condition {
+            let (Placement { id: version_id, version, dating, .. }, only) = match condition {
                 Some(condition) => {
-                    let finding = proposer.read_key().await?;
-                    let replaces = Replaced::only(&finding.holding);
-                    (replaces, self.version_if(&mut proposer, finding, condition)?)
+                    let (placement, replaced) = self.place_if(&mut proposer, condition).await?;
+                    (placement, Some(Replaced::only(&replaced)))
                 }
                 None => {
-                    let (version, dating) = self.choose_version(&key, Author::Claim).await?;
+                    let placement = self.choose_version(&key, Author::Claim).await?;
                     // The ballot could not be confirmed now, and the counter is not of its epoch.
-                    if version.epoch > proposer.epoch().0 {
+                    if placement.version.epoch > proposer.epoch().0 {
                         proposer.prepare_again().await?;
                         continue;
                     }
-                    (
-                        Replaced::Below { epoch: version.epoch, counter: version.counter },
-                        (version, dating),
-                    )
+                    (placement, None)
                 }
             };
+            let Version { epoch, counter, .. } = version;
+            let replaces = match version_id {
+                VersionId::Null => only.unwrap_or(Replaced::Below { epoch, counter }),
+                VersionId::Own(_) => Replaced::Nothing { epoch, counter },
+            };
             let attributes = self.attributes_of_claim(etag, count, dating).await;
-            let write = Some(Write { version, object: Some((attributes, metadata(sizes))) });
+            let write = Some(Write {
+                id: version_id,
+                version,
+                object: Some((attributes, metadata(sizes))),
+            });
             let body = Source::Parts(upload.clone(), versions);
             let ends = Some(Ending { upload: id, replaces: Some(replaces) });
             match proposer.propose(Claim { write, ends, body, size_bytes }).await {
@@ -138,12 +144,7 @@ impl Coordinator {
                 Err(Error::Conflict) => proposer.prepare_again().await?,
                 written => {
                     let version = written?.unwrap_or(version);
-                    return Ok(ObjectInfo {
-                        version,
-                        size_bytes,
-                        attributes,
-                        version_id: Default::default(),
-                    });
+                    return Ok(ObjectInfo { version, size_bytes, attributes, version_id });
                 }
             }
         }

@@ -5,6 +5,7 @@
 //! is first either copied to a quorum, where the read will find it, or shown to be nowhere and
 //! fenced off. Usually two voters know that there is none, and this is one round trip.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cairn_map::{Change, DiskId, Epoch};
@@ -17,7 +18,7 @@ use crate::message::{Op, Refusal, Reply, Unfinished};
 use crate::policy::Backoff;
 use crate::retry::Verdict;
 use crate::route::{MAX_SEATS, Route, Seat};
-use crate::{Coordinator, Error, Instant};
+use crate::{Coordinator, Error, Instant, VersionId};
 
 /// Which writes are looked for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -39,12 +40,17 @@ struct Search<'a> {
     first: Answers,
     /// Every member has answered, and a write may still be on its way.
     needs_fence: bool,
+    other_versions: BTreeSet<VersionId>,
 }
 
 /// How a search has ended.
 pub(super) struct Surfaced {
     /// It holds for this epoch. A later one may begin with the restore of a disk that has such a write.
-    pub epoch: Epoch,
+    pub route: Route,
+    /// The seats that it rests on. Any such write to another version of the name lies on one of them,
+    /// or is among `other_versions`, or will never turn up.
+    pub heard: Vec<Seat>,
+    pub other_versions: BTreeSet<VersionId>,
     /// What members have and cannot read. A claim's commit among these is passed over, though the
     /// fault may pass.
     pub damaged: Vec<Stat>,
@@ -61,13 +67,26 @@ impl Coordinator {
         let mut attempts = Attempts::new(self, config.quorum_timeout);
         let mut backoff = Backoff::new(config.behind_after / 2, config.quorum_timeout / 2);
         let first = [None; MAX_SEATS];
-        let mut search =
-            Search { coordinator: self, key, sought, began_in: None, first, needs_fence: false };
+        let mut search = Search {
+            coordinator: self,
+            key,
+            sought,
+            began_in: None,
+            first,
+            needs_fence: false,
+            other_versions: BTreeSet::new(),
+        };
         loop {
             let route = attempts.route(key, Access::Write).await?;
             let alarm = attempts.retries.deadline.min(self.node.now() + backoff.next_delay());
             let refusal = match search.run(&route, alarm).await {
-                Ok(damaged) => return Ok(Surfaced { epoch: route.epoch, damaged }),
+                Ok(answers) => {
+                    let heard = route.seats().filter(|&seat| answers[seat].is_some()).collect();
+                    let stats = answers.iter().filter_map(|it| (*it)?.stat);
+                    let damaged = stats.filter(Stat::is_damaged).collect();
+                    let other_versions = search.other_versions;
+                    return Ok(Surfaced { route, heard, other_versions, damaged });
+                }
                 Err(refusal) => refusal,
             };
             // A write that is merely in progress ends sooner than this.
@@ -93,7 +112,7 @@ impl Coordinator {
 type Answers = [Option<Unfinished>; MAX_SEATS];
 
 impl Search<'_> {
-    async fn run(&mut self, route: &Route, alarm: Instant) -> Result<Vec<Stat>, Refusal> {
+    async fn run(&mut self, route: &Route, alarm: Instant) -> Result<Answers, Refusal> {
         let mut calls = Calls::new(&self.coordinator.node, route.clone());
         for seat in route.seats() {
             calls.send(seat, Purpose::Search, Op::Unfinished { key: self.key.clone() });
@@ -110,7 +129,8 @@ impl Search<'_> {
                 return Err(verdict.refusal());
             }
             match calls.next(alarm).await {
-                CallEvent::Answer(seat, Ok(Reply::Unfinished(answer))) => {
+                CallEvent::Answer(seat, Ok(Reply::Unfinished(answer, other_versions))) => {
+                    self.other_versions.extend(other_versions);
                     answers[seat] = Some(*answer);
                     self.first[seat].get_or_insert(*answer);
                     if route.is_read_quorum(|seat| answers[seat].is_some()) {
@@ -127,7 +147,7 @@ impl Search<'_> {
         if let Some((holder, newest)) = self.newest(&answers) {
             self.spread(route, &answers, holder, newest).await?;
         }
-        Ok(answers.iter().filter_map(|it| (*it)?.stat).filter(Stat::is_damaged).collect())
+        Ok(answers)
     }
 
     fn is_conclusive(&self, route: &Route, answers: &Answers) -> bool {

@@ -11,8 +11,12 @@ use cairn_store::{Key, Stat};
 use super::attempts::{Access, Attempts};
 use super::quorum_read::{Finding, Goal, QuorumRead};
 use super::tally::{Holding, version};
-use crate::message::Refusal;
-use crate::{Address, Body, ByteRange, Coordinator, Error, ObjectInfo, Read, key, pieces};
+use crate::message::{Contents, Refusal};
+use crate::route::Route;
+use crate::{
+    Address, Body, ByteRange, Coordinator, Error, ObjectInfo, Position, Read, VersionId, key,
+    pieces,
+};
 
 /// How often a get begins anew for want of a standby. A key that is overwritten without a pause must
 /// still be readable, if only from a source that does not fail.
@@ -32,6 +36,43 @@ pub struct Object {
     pub body: Body,
 }
 
+/// What a read is of.
+#[derive(Clone)]
+pub(super) enum Subject {
+    Register(Key),
+    /// Whichever version is current, of the name whose null version is here.
+    Current(Key),
+}
+
+impl Subject {
+    pub fn of(bucket: &Bucket, Address { name, version_id }: Address) -> Result<Self, Error> {
+        let null = key::object(bucket, name)?;
+        Ok(match version_id {
+            // That would stand for the name's top.
+            Some(VersionId::Own(Position::TOP)) => return Err(Error::InvalidVersionId),
+            Some(id) => Self::Register(key::register(&null, id)),
+            None => Self::Current(null),
+        })
+    }
+
+    pub fn key(&self) -> &Key {
+        let (Self::Register(key) | Self::Current(key)) = self;
+        key
+    }
+}
+
+/// What a client is told of `opened`, which it has asked for by `address`.
+pub(super) fn shown(address: Address, opened: Result<Object, Error>) -> Result<Object, Error> {
+    match opened {
+        Ok(Object { info, .. }) if info.is_marker() => {
+            let (version_id, modified_ms) = (info.version_id, info.attributes.modified_ms);
+            Err(Error::DeleteMarker { version_id, modified_ms })
+        }
+        Err(Error::NoSuchKey) if address.version_id.is_some() => Err(Error::NoSuchVersion),
+        opened => opened,
+    }
+}
+
 impl Coordinator {
     /// Opens an object. The version is chosen now, and the body never mixes in another.
     pub async fn get(
@@ -40,14 +81,14 @@ impl Coordinator {
         address: impl Into<Address<'_>>,
         read: Read,
     ) -> Result<Object, Error> {
-        let name = address.into().name;
-        let key = key::object(bucket, name)?;
+        let address = address.into();
+        let subject = Subject::of(bucket, address)?;
         if read.possibly_stale
-            && let Some(salvaged) = Box::pin(self.open_salvage(&key, read)).await
+            && let Some(salvaged) = Box::pin(self.open_salvage(&subject, read)).await
         {
-            return Ok(salvaged);
+            return shown(address, Ok(salvaged));
         }
-        self.open(key, read).await
+        shown(address, self.open_subject(&subject, read).await)
     }
 
     /// The same for a caller that ignores the tags in the metadata. If every copy of a change of
@@ -58,20 +99,24 @@ impl Coordinator {
         address: impl Into<Address<'_>>,
         read: Read,
     ) -> Result<Object, Error> {
-        let name = address.into().name;
-        match self.get(bucket, name, read).await {
+        let address = address.into();
+        match self.get(bucket, address, read).await {
             Err(Error::Damaged) => {
-                let key = key::object(bucket, name)?;
-                Box::pin(self.open_before_tags(&key, read)).await.ok_or(Error::Damaged)
+                let subject = Subject::of(bucket, address)?;
+                Box::pin(self.open_before_tags(&subject, read)).await.ok_or(Error::Damaged)
             }
             opened => opened,
         }
     }
 
     /// The salvaged value, if the key's own differs from it only in its tags. It is then not stale.
-    async fn open_before_tags(self: &Arc<Self>, key: &Key, read: Read) -> Option<Object> {
-        let salvaged = self.open(key::as_kind(key, key::Kind::Salvage), read).await.ok()?;
-        let finding = self.read_quorum(key, Goal::Stat).await.ok()?;
+    async fn open_before_tags(self: &Arc<Self>, subject: &Subject, read: Read) -> Option<Object> {
+        let key = match self.has_versions(subject.key()) {
+            true => self.locate(subject, Goal::Stat).await.ok()?.key,
+            false => subject.key().clone(),
+        };
+        let salvaged = self.open(key::as_kind(&key, key::Kind::Salvage), read).await.ok()?;
+        let finding = self.locate(subject, Goal::Stat).await.ok().filter(|it| it.key == key)?;
         let info = finding.certain(read.possibly_stale).ok()??;
         let is_current = pieces::is_retagged(finding.holding?, salvaged.body.value())
             && info.size_bytes == salvaged.info.size_bytes;
@@ -79,22 +124,32 @@ impl Coordinator {
     }
 
     /// The value before, if the key's own has no good copy and that one was kept.
-    async fn open_salvage(self: &Arc<Self>, key: &Key, read: Read) -> Option<Object> {
-        match self.read_quorum(key, Goal::Stat).await {
-            Ok(finding) if finding.holding.is_some_and(|stat| stat.is_damaged()) => {}
-            Err(Error::Damaged) => {}
+    async fn open_salvage(self: &Arc<Self>, subject: &Subject, read: Read) -> Option<Object> {
+        let key = match self.locate(subject, Goal::Stat).await {
+            Ok(finding) if finding.holding.is_some_and(|stat| stat.is_damaged()) => finding.key,
+            Err(Error::Damaged) => subject.key().clone(),
             _ => return None,
-        }
-        self.open(key::as_kind(key, key::Kind::Salvage), read).await.ok()
+        };
+        let mut salvaged = self.open(key::as_kind(&key, key::Kind::Salvage), read).await.ok()?;
+        salvaged.info.version_id = key::version_id(&key);
+        Some(salvaged)
+    }
+
+    pub(super) async fn open(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
+        self.open_subject(&Subject::Register(key), read).await
     }
 
     /// Nothing has been shown yet, so if the version that was chosen is gone, another will do.
-    pub(super) async fn open(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
+    pub(super) async fn open_subject(
+        self: &Arc<Self>,
+        subject: &Subject,
+        read: Read,
+    ) -> Result<Object, Error> {
         let (mut attempts, mut fresh_starts) = (None, 0);
         loop {
-            let secured = match self.choose(key.clone(), read).await {
+            let secured = match self.choose(subject, read).await {
                 Ok(mut object) => object.body.secure().await.map(|()| object),
-                Err(Error::Damaged) => Box::pin(self.open_damaged(&key, read)).await?,
+                Err(Error::Damaged) => Box::pin(self.open_damaged(subject, read)).await?,
                 Err(error) => return Err(error),
             };
             match secured {
@@ -117,15 +172,15 @@ impl Coordinator {
     /// them. The inner error is about the version that was chosen.
     async fn open_damaged(
         self: &Arc<Self>,
-        key: &Key,
+        subject: &Subject,
         read: Read,
     ) -> Result<Result<Object, Refusal>, Error> {
-        let finding = self.read_quorum(key, Goal::Stat).await?;
+        let finding = self.locate(subject, Goal::Stat).await?;
         let (Some(info), Some(stat)) = (finding.certain(read.possibly_stale)?, finding.holding)
         else {
             return Err(Error::NoSuchKey);
         };
-        let mut body = Body::new(&self.node, key.clone(), stat, read.range, Priority::Foreground);
+        let mut body = Body::new(&self.node, finding.key, stat, read.range, Priority::Foreground);
         let range = body.unread();
         body.reserve()?;
         Ok(async {
@@ -137,21 +192,22 @@ impl Coordinator {
         .await)
     }
 
-    async fn choose(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
-        // The cache serves only what it can serve whole: the rest would need a replica's lease.
-        let cached = self.node.cache.get(&key, 0).and_then(|entry| {
+    async fn choose(self: &Arc<Self>, subject: &Subject, read: Read) -> Result<Object, Error> {
+        // The cache serves only what it can serve whole: the rest would need a replica's lease. A current
+        // version is kept under its name, as no two registers of a name have the same version.
+        let cached = self.node.cache.get(subject.key(), 0).and_then(|entry| {
             let range = read.range.clip(entry.stat.object?.size_bytes);
             Some((entry.stat.version, entry.contents(&range, true)?))
         });
         let goal = Goal::Contents { range: read.range, cached: cached.as_ref().map(|(v, _)| *v) };
-        let finding = self.read_quorum(&key, goal).await?;
+        let finding = self.locate(subject, goal).await?;
         if let Some((outdated, _)) =
             cached.as_ref().filter(|(v, _)| Some(*v) != version(&finding.holding))
         {
-            self.node.cache.remove(&key, |version| version == *outdated);
+            self.node.cache.remove(subject.key(), |version| version == *outdated);
         }
         let info = finding.certain(read.possibly_stale)?;
-        let (Some(info), Finding { route, holding: Some(stat), source, .. }) = (info, finding)
+        let (Some(info), Finding { key, route, holding: Some(stat), source, .. }) = (info, finding)
         else {
             return Err(Error::NoSuchKey);
         };
@@ -162,7 +218,7 @@ impl Coordinator {
             Some((seat, contents)) => {
                 if contents.hot && contents.lease.is_none() && range.start == 0 {
                     self.node.cache.insert(
-                        body.key(),
+                        subject.key(),
                         &range,
                         stat,
                         Some(&contents.metadata),
@@ -207,6 +263,32 @@ impl Coordinator {
         Ok(metadata)
     }
 
+    /// Reads the register that `subject` is.
+    pub(super) async fn locate(
+        self: &Arc<Self>,
+        subject: &Subject,
+        goal: Goal,
+    ) -> Result<Finding, Error> {
+        let may_be_another =
+            || matches!(subject, Subject::Current(null) if self.has_versions(null));
+        if !may_be_another() {
+            let found = self.read_quorum(subject.key(), goal).await;
+            // The members may have told of a later map.
+            if !may_be_another() {
+                return found;
+            }
+            found.into_iter().for_each(|it| self.discard(it));
+        }
+        Box::pin(self.read_current(subject.key(), goal)).await
+    }
+
+    /// Ends the lease of a finding that is not used.
+    pub(super) fn discard(&self, Finding { route, source, .. }: Finding) {
+        if let Some((seat, Contents { lease: Some(lease), .. })) = source {
+            self.node.release(&route, seat, lease);
+        }
+    }
+
     /// Starts over whenever the epoch changes, so that all the answers are from one.
     pub(super) async fn read_quorum(
         self: &Arc<Self>,
@@ -226,7 +308,10 @@ impl Coordinator {
                 let mut quorum_read =
                     QuorumRead::new(self, route, key, goal, attempts.retries.deadline);
                 quorum_read.avoids_read_repair = lacks_room;
-                quorum_read.run().await
+                match key::is_top(key) {
+                    true => Box::pin(quorum_read.run_on_top()).await,
+                    false => quorum_read.run().await,
+                }
             };
             match outcome {
                 Ok(finding) => {
@@ -258,23 +343,28 @@ impl Coordinator {
 }
 
 impl Finding {
+    pub(super) fn of(key: Key, route: Route, holding: Holding) -> Self {
+        Self { key, route, holding, source: None, dating: Default::default() }
+    }
+
     /// After two losses, only what has been written since is known to be the latest.
     pub(super) fn certain(&self, possibly_stale: bool) -> Result<Option<ObjectInfo>, Error> {
         let written = version(&self.holding).map_or(0, |version| version.epoch);
         match self.route.doubt {
             Some(doubt) if written < doubt.0 && !possibly_stale => Err(Error::PossiblyStale),
-            _ => undisputed(&self.holding, possibly_stale),
+            _ => undisputed(&self.key, &self.holding, possibly_stale),
         }
     }
 }
 
 /// The object in `holding`. One that is disputed is known neither to exist nor to be deleted.
 pub(super) fn undisputed(
+    key: &[u8],
     holding: &Holding,
     possibly_stale: bool,
 ) -> Result<Option<ObjectInfo>, Error> {
     match holding.as_ref().and_then(ObjectInfo::of) {
         Some(info) if info.version.is_disputed() && !possibly_stale => Err(Error::PossiblyStale),
-        info => Ok(info),
+        info => Ok(info.map(|it| ObjectInfo { version_id: key::version_id(key), ..it })),
     }
 }

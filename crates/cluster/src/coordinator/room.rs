@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Presence, REPLICAS};
+use cairn_map::{Presence, REPLICAS, Versioning};
 use cairn_store::{Key, entry_bytes};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -62,7 +62,8 @@ impl Coordinator {
         metadata_bytes: usize,
     ) -> Result<(), Error> {
         // A streamed body is taken in before its key is known.
-        let replaces = (body_bytes <= self.node.config.window_bytes).then(|| key.clone());
+        let replaces = body_bytes <= self.node.config.window_bytes && !self.keeps_replaced(key);
+        let replaces = replaces.then(|| key.clone());
         let size_bytes = body_bytes + metadata_bytes as u64;
         self.poll_members(key, Op::Room { size_bytes, replaces }, false).await
     }
@@ -88,6 +89,25 @@ impl Coordinator {
             [disk] if !is_long => Source::SharedIfRoom(linked, disk),
             _ => Source::Shared(linked),
         })
+    }
+
+    /// Whether a write of `key` adds a version, and so frees nothing.
+    fn keeps_replaced(&self, key: &Key) -> bool {
+        key::versioning(&self.node.peek_map(), key) == Versioning::Enabled
+            && Kind::Object.is_kind_of(key)
+    }
+
+    /// Fails if a delete of `key` would free nothing, and there is no room for its tombstone or marker.
+    /// The rest of the headroom is left to the deletes by id that make room.
+    pub(super) async fn require_room_to_delete(self: &Arc<Self>, key: &Key) -> Result<(), Error> {
+        let purpose = EntryFor::Absence;
+        match self.keeps_replaced(key) {
+            true => {
+                self.poll_members(key, Op::RoomForEntry { key: key::top(key), purpose }, false)
+                    .await
+            }
+            false => self.require_room_for_entry(key, purpose).await,
+        }
     }
 
     /// Fails if `key` has no object to replace, and there is no room for one more entry.

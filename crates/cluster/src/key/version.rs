@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use cairn_map::{Map, ModeChanges, Versioning};
+use cairn_map::{Map, Versioning};
 use cairn_store::{Key, Version};
 
 use super::{HEAD_BYTES, Kind, VERSION_TAIL_BYTES, as_kind, bucket_of};
-use crate::{Position, VersionId};
+use crate::{Error, Position, VersionId};
 
 /// Where the version `id` is kept of the name whose null version is at `null`.
 pub fn register(null: &Key, id: VersionId) -> Key {
@@ -61,11 +61,6 @@ pub(crate) fn is_top(key: &[u8]) -> bool {
     version_id(key) == VersionId::Own(Position::TOP)
 }
 
-/// Whether the name can have versions with ids. With a zero in it, they would sort among another's.
-pub(crate) fn is_versionable(null: &[u8]) -> bool {
-    !null.iter().skip(HEAD_BYTES).any(|&it| it == 0)
-}
-
 /// Where the versions with ids are kept of the names in a range of null versions.
 pub(crate) fn versions_in(nulls: &Range<Key>) -> Range<Key> {
     let from = |null: &Key| match null.iter().skip(HEAD_BYTES).position(|&it| it == 0) {
@@ -86,9 +81,24 @@ pub(crate) fn versions_of(null: &Key) -> Range<Key> {
 }
 
 /// The mode of the bucket of `key`.
-pub(crate) fn versioning(map: &Map, key: &[u8]) -> (Versioning, ModeChanges) {
-    let bucket = bucket_of(key).and_then(|id| map.bucket(id));
-    bucket.map(|it| (it.settings.versioning, it.mode_changes)).unwrap_or_default()
+pub(crate) fn versioning(map: &Map, key: &[u8]) -> Versioning {
+    bucket_of(key)
+        .and_then(|id| map.bucket(id))
+        .map_or(Versioning::Off, |it| it.settings.versioning)
+}
+
+/// Which version of `key` a write makes in `mode`, if it is to stand at `position`.
+pub(crate) fn id_of_write(
+    key: &[u8],
+    mode: Versioning,
+    position: Position,
+) -> Result<VersionId, Error> {
+    if mode != Versioning::Enabled || !Kind::Object.is_kind_of(key) {
+        return Ok(VersionId::Null);
+    }
+    // With a zero in its name, its versions would sort among those of another.
+    let is_versionable = !key[HEAD_BYTES..].contains(&0);
+    is_versionable.then_some(VersionId::Own(position)).ok_or(Error::UnversionableKey)
 }
 
 #[cfg(test)]

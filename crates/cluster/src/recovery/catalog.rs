@@ -71,9 +71,21 @@ impl Catalog {
 
     /// Whether the bucket of `key` has come back after its removal, and the disk may not have noted
     /// that. It could then not defend a write against a disk that knows only of the removal.
+    ///
+    /// The same goes for a change of its versioning. A restored map would serve an old null version.
     pub fn may_lack_return(&self, key: &[u8]) -> bool {
         let map = self.node.peek_map();
-        key::is_in_doubted_bucket(&map, key) && *self.level.read() < Some(map.catalog_changed_at())
+        let needed = match key::bucket_of(key).and_then(|id| map.bucket(id)) {
+            Some(it) if it.in_doubt => map.catalog_changed_at(),
+            Some(it)
+                if it.settings.versioning.has_versions()
+                    && map.obeys(Rule::VersioningInCatalogs) =>
+            {
+                it.mode_changes.last
+            }
+            _ => return false,
+        };
+        *self.level.read() < Some(needed)
     }
 
     /// Gives the map the entries that it lacks, and returns all that the disk has. It waits for the

@@ -6,6 +6,9 @@
 //! The table is in memory, so a disk that has just opened or joined a partition cannot tell. It can
 //! once it has *compared* the partition with every peer, and so has whatever was left on them.
 //! What it could not copy because that is damaged is entered here.
+//!
+//! Each version of a name is a key of its own here too. So a later put does not end an earlier one,
+//! which would show again if the later one were deleted.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,9 +17,9 @@ use cairn_store::{Key, Version};
 use parking_lot::Mutex;
 
 use super::Handler;
-use crate::key;
 use crate::message::{Reply, Response, Unfinished};
 use crate::route::Route;
+use crate::{VersionId, key};
 
 /// Twice as many as the calls that may wait for one disk.
 const MAX_KEYS: usize = 16_384;
@@ -34,6 +37,22 @@ struct Table {
     emptied_in: Epoch,
 }
 
+impl Table {
+    /// A put whose first counter was too low reserves another, and so another register. It never
+    /// writes to the first.
+    fn drop_earlier_guesses(&mut self, key: &[u8], version: Version) {
+        if key::is_version(key) {
+            self.drop_beneath(key, |earlier| earlier.writer == version.writer);
+        }
+    }
+
+    fn drop_beneath(&mut self, register: &[u8], is_over: impl Fn(Version) -> bool) {
+        let end = key::versions_of(&key::null_of(&Key::copy_from_slice(register))).end;
+        let beneath = key::successor(register).min(end.clone())..end;
+        self.keys.extract_if(beneath, |_, &mut (version, _)| is_over(version)).for_each(drop);
+    }
+}
+
 impl UnfinishedWrites {
     pub(super) fn begin(&self, key: &[u8], version: Version, route: &Route) {
         if !key::has_tracked_writes(key) {
@@ -44,6 +63,7 @@ impl UnfinishedWrites {
             let last = table.keys.values().map(|&(_, epoch)| epoch).max().unwrap_or_default();
             *table = Table { emptied_in: last.max(table.emptied_in), ..Table::default() };
         }
+        table.drop_earlier_guesses(key, version);
         // The key is copied, as it may be a slice of a large message.
         let (highest, epoch) = table.keys.entry(Key::copy_from_slice(key)).or_default();
         (*highest, *epoch) = (version.max(*highest), route.epoch.max(*epoch));
@@ -51,10 +71,16 @@ impl UnfinishedWrites {
 
     /// This disk durably has `version` or a higher one.
     pub(super) fn finish(&self, key: &[u8], version: Version) {
-        let keys = &mut self.0.lock().keys;
-        if keys.get(key).is_some_and(|&(highest, _)| highest <= version) {
-            keys.remove(key);
+        let mut table = self.0.lock();
+        if table.keys.get(key).is_some_and(|&(highest, _)| highest <= version) {
+            table.keys.remove(key);
         }
+        table.drop_earlier_guesses(key, version);
+    }
+
+    /// What a simulation does in place of [`cairn_map::Rule::RememberEveryPut`].
+    pub(super) fn forget_beneath(&self, register: &[u8]) {
+        self.0.lock().drop_beneath(register, |_| true);
     }
 
     /// Whether comparing the partition in `epoch` would let this disk tell, where now it cannot.
@@ -64,13 +90,13 @@ impl UnfinishedWrites {
     }
 
     /// The partitions with writes that can no longer arrive, which a comparison would settle. That
-    /// is worth its cost only when the table is filling up: the next write of a key settles it too.
+    /// is worth its cost only when the table is filling up, as the next write of a key settles it too;
+    /// or for a version with an id, which has no next write.
     pub fn fenced_off(&self, map: &Map) -> BTreeSet<PartitionId> {
         let table = self.0.lock();
-        if table.keys.len() < MAX_KEYS / 2 {
-            return BTreeSet::new();
-        }
-        table.keys.iter().filter_map(|(key, &(_, epoch))| fenced_in(map, key, epoch)).collect()
+        let is_filling = table.keys.len() >= MAX_KEYS / 2;
+        let due = table.keys.iter().filter(|(key, _)| is_filling || key::is_version(key));
+        due.filter_map(|(key, &(_, epoch))| fenced_in(map, key, epoch)).collect()
     }
 
     /// This disk has copied all that its peers had of `partitions`, in their epochs under `map`.
@@ -105,10 +131,18 @@ impl Handler<'_> {
             let (highest, epoch) = table.keys.get(&key).copied().unwrap_or_default();
             let in_flight = if epoch < route.epoch { Version::default() } else { highest };
             let elsewhere = table.compared.contains(&route.partition).then_some(highest);
-            (elsewhere, (table.emptied_in < route.epoch).then_some(in_flight))
+            let has_versions = route.versioning.has_versions() && !key::is_version(&key);
+            let versions = has_versions.then(|| table.keys.range(key::versions_of(&key)));
+            let versions: Vec<VersionId> =
+                versions.into_iter().flatten().map(|(it, _)| key::version_id(it)).collect();
+            (elsewhere, (table.emptied_in < route.epoch).then_some(in_flight), versions)
         };
-        let (elsewhere, in_flight) = self.admit(&key, look).await?;
+        let (elsewhere, in_flight, versions) = self.admit(&key, look).await?;
         let stat = self.attest(&key).await?;
-        Ok(Reply::Unfinished(Box::new(Unfinished { stat, elsewhere, in_flight })))
+        // It may have come as a copy, and no later write of its register would end it.
+        if let Some(stat) = stat.filter(|_| key::is_version(&key)) {
+            self.replica.unfinished.finish(&key, stat.version);
+        }
+        Ok(Reply::Unfinished(Box::new(Unfinished { stat, elsewhere, in_flight }), versions))
     }
 }

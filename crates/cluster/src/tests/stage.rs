@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_disk::{Priority, SimDisk};
 use cairn_map::registry::{Position, Snapshot};
-use cairn_map::{Bucket, Change, ClusterId, DiskId, Map, NodeId};
+use cairn_map::{Bucket, Change, ClusterId, DiskId, Map, NodeId, Setting, Versioning};
 use cairn_store::{Event, Geometry, Handle, Label, Pending, Span, Start, Stat, Version, Written};
 use parking_lot::Mutex;
 
@@ -73,7 +73,7 @@ impl Stage {
         Self::with_map(&[Geometry::tiny(128); 3], map, Self::config()).await
     }
 
-    async fn with_disks(geometries: &[Geometry], seats: Vec<[u32; 3]>, config: Config) -> Self {
+    pub async fn with_disks(geometries: &[Geometry], seats: Vec<[u32; 3]>, config: Config) -> Self {
         let map = first_map(geometries.len() as u32, seats, geometries[0].disk_bytes);
         Self::with_map(geometries, map, config).await
     }
@@ -139,6 +139,12 @@ impl Stage {
             self.nodes[0].node.propose(Change::Ratify { through: map.epoch() }).await.unwrap();
         }
         self.announce().await;
+    }
+
+    /// The client is not told.
+    pub async fn set_versioning(&self, mode: Versioning) {
+        let setting = Setting::Versioning(mode);
+        self.change(Change::Configure { bucket: self.bucket.id, setting }).await;
     }
 
     pub async fn announce(&self) {

@@ -3,7 +3,7 @@
 //! On a hard disk a write waits tens of milliseconds for its turn, and on flash it may wait as
 //! long behind large objects. A busy key is being overwritten for much of the time, and its readers
 //! would all wait too. So until the write is durable, they may be shown the entry before it, which
-//! is kept readable as for any other reader.
+//! is kept readable as for any other reader. A scan may likewise pass over a key that is being created.
 
 use std::collections::VecDeque;
 
@@ -26,8 +26,19 @@ pub struct Replaced {
     successor: Version,
 }
 
-/// In the order of the log.
-pub type Replacements = VecDeque<Replaced>;
+/// A key that the disk has no entry for, until this is durable.
+struct Created {
+    key: Key,
+    until: Dependency,
+    epoch: u64,
+}
+
+/// Each in the order of the log.
+#[derive(Default)]
+pub struct Replacements {
+    replaced: VecDeque<Replaced>,
+    created: VecDeque<Created>,
+}
 
 impl Store {
     /// Makes `update`, which gives `key` the version `successor`, and keeps what was `found`.
@@ -38,23 +49,35 @@ impl Store {
         successor: Option<Version>,
         update: impl FnOnce(&mut Self) -> Dependency,
     ) -> Dependency {
-        let (true, Some(old), Some(successor)) =
-            (is_slow(self.seeks(), self.queued_bytes()), &found.entry, successor)
+        let Some(successor) = successor.filter(|_| is_slow(self.seeks(), self.queued_bytes()))
         else {
             return update(self);
+        };
+        let Some(old) = &found.entry else {
+            let (until, epoch) = (update(self), successor.epoch);
+            if self.medium.scheduler.is_durable(found.dependency) {
+                self.replacements.created.push_back(Created { key: key.clone(), until, epoch });
+            }
+            return until;
         };
         let reader = self.holds.new_reader();
         self.holds.open(reader, key, old.clone());
         let until = update(self);
-        self.replacements.push_back(Replaced { reader, since: found.dependency, until, successor });
+        self.replacements.replaced.push_back(Replaced {
+            reader,
+            since: found.dependency,
+            until,
+            successor,
+        });
         until
     }
 
     /// A reader of what the disk has under `key`, if all that has been written over it has
     /// versions of `epoch` or later, and none of that is durable.
-    pub(super) fn replaced(&self, key: &Key, epoch: u64) -> Option<(HoldId, Stat)> {
+    pub(super) fn replaced(&self, key: &[u8], epoch: u64) -> Option<(HoldId, Stat)> {
         let scheduler = &self.medium.scheduler;
-        let pending = self.replacements.iter().filter(|it| !scheduler.is_durable(it.until));
+        let pending =
+            self.replacements.replaced.iter().filter(|it| !scheduler.is_durable(it.until));
         let (replaced, snapshot) = pending
             .filter_map(|it| Some((it, self.holds.snapshot(it.reader)?)))
             .find(|(_, snapshot)| snapshot.key == key)?;
@@ -63,10 +86,19 @@ impl Store {
             .then(|| (replaced.reader, snapshot.entry.stat(&self.medium.geometry)))
     }
 
+    /// Whether the disk has nothing under `key` yet, and its first write has a version of `epoch` or later.
+    pub(super) fn is_being_created(&self, key: &[u8], epoch: u64) -> bool {
+        self.replacements.created.iter().any(|it| {
+            it.key == key && it.epoch >= epoch && !self.medium.scheduler.is_durable(it.until)
+        })
+    }
+
     /// Lets go of the entries whose successors have become durable.
     pub(super) fn release_replaced(&mut self) {
+        let is_durable = |it: &mut Created| self.medium.scheduler.is_durable(it.until);
+        while self.replacements.created.pop_front_if(is_durable).is_some() {}
         while let Some(replaced) =
-            self.replacements.pop_front_if(|it| self.medium.scheduler.is_durable(it.until))
+            self.replacements.replaced.pop_front_if(|it| self.medium.scheduler.is_durable(it.until))
         {
             self.holds.release(replaced.reader, &mut self.medium);
         }

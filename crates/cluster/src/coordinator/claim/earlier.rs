@@ -6,12 +6,12 @@ use cairn_store::{Birth, Key, Stat, Version};
 
 use super::head::{Head, Replaced};
 use super::veto::is_multipart;
-use super::{Claim, Proposer};
+use super::{Claim, Proposer, Write};
 use crate::coordinator::failed_writes::Sought;
 use crate::coordinator::quorum_read::{Finding, Goal};
 use crate::counters::Event;
 use crate::message::{Refusal, Source};
-use crate::{Error, ObjectInfo, key};
+use crate::{Error, ObjectInfo, VersionId, key};
 
 /// A claim as it was read.
 pub(super) struct Stored {
@@ -39,6 +39,13 @@ pub(super) enum Progress {
     Unknown,
 }
 
+/// The id and the write in a claim's metadata.
+fn decode(metadata: &[u8]) -> postcard::Result<(u64, Option<Write>)> {
+    let ((claim, write), rest): ((_, Option<Write>), _) = postcard::take_from_bytes(metadata)?;
+    let id = if rest.is_empty() { VersionId::Null } else { postcard::from_bytes(rest)? };
+    Ok((claim, write.map(|it| Write { id, ..it })))
+}
+
 impl Proposer<'_> {
     pub(super) async fn finish_earlier_claims(&mut self) -> Result<(), Error> {
         let coordinator = self.coordinator;
@@ -61,7 +68,8 @@ impl Proposer<'_> {
                 Progress::Done | Progress::Damaged => claim.write = None,
                 // Under another id, so that its proposer does not take this for success.
                 Progress::Expired => {
-                    let void = self.void().await?;
+                    let void =
+                        self.void(claim.write.as_ref().map(|it| it.id).unwrap_or_default()).await?;
                     self.veto(&claim).await?;
                     (id, claim) = (coordinator.node.env.runtime.random(), void);
                 }
@@ -118,13 +126,12 @@ impl Proposer<'_> {
                 // Nobody can finish it, so it is enough to know whether it has been committed.
                 Err(it) if it == Refusal::Damaged || self.is_damaged_beside_giver().await => {
                     coordinator.fence(&coordinator.node.route(claim_key)?).await?;
-                    let sought = Sought::Claim { hidden: self.giver };
-                    break (info, None, coordinator.surface(self.key, sought).await?.damaged);
+                    break (info, None, self.surface_unread_claim(self.giver).await?);
                 }
                 Err(refusal) => self.attempts.retries.recover(refusal).await?,
             }
         };
-        let decode = |bytes: Bytes| postcard::from_bytes(&bytes).or(Err(Error::Damaged));
+        let decode = |bytes: Bytes| decode(&bytes).or(Err(Error::Damaged));
         let (id, write) = metadata.map(decode).transpose()?.unwrap_or_default();
         let (ends, size_bytes) = (Head::read(&info).ending(info.version), info.size_bytes);
         let body = Source::Shared((claim_key.clone(), info.version).into());
@@ -164,15 +171,16 @@ impl Proposer<'_> {
                 Progress::Due
             }
         };
-        let progress = judge(self.read_key().await?);
+        let progress = judge(self.read(write.id).await?);
         if progress != Progress::Expired {
             return Ok(progress);
         }
         self.coordinator.node.counters.note(Event::ExpiredClaim);
         if write.object.is_some() && obeys(Rule::ExpiredClaimsSought) {
-            self.coordinator.surface(self.key, Sought::Claim { hidden: self.giver }).await?;
+            let key = key::register(self.key, write.id);
+            self.coordinator.surface(&key, Sought::Claim { hidden: self.giver }).await?;
         }
-        Ok(judge(self.read_key().await?))
+        Ok(judge(self.read(write.id).await?))
     }
 
     /// For a claim that shows no write, as it has none or has rotted. A completion has not happened if
@@ -181,7 +189,10 @@ impl Proposer<'_> {
         let Some(replaces) = claim.ends.and_then(|it| it.replaces) else {
             return Ok(Progress::Done);
         };
-        let holding = self.read_key().await?.holding;
+        let holding = match replaces {
+            Replaced::Nothing { .. } => self.added_by(replaces.veto_id()).await?,
+            _ => self.read(VersionId::Null).await?.holding,
+        };
         let Some(held) = holding.filter(|_| !replaces.includes(&holding)) else {
             let may_be_its_commit = |&it: &Stat| is_multipart(it) && !replaces.includes(&Some(it));
             let may_turn_up = damaged.iter().any(may_be_its_commit);

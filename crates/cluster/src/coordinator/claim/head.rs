@@ -29,6 +29,8 @@ pub(in crate::coordinator) enum Replaced {
     /// An earlier release noted nothing, so only a key with no entry is sure to be as it was. A
     /// write that is later than the claim's `epoch` is sure to have overtaken it.
     Unknown { epoch: u64 },
+    /// It adds a version with an id, whose register gets a version that begins so.
+    Nothing { epoch: u64, counter: u64 },
 }
 
 impl Replaced {
@@ -41,6 +43,7 @@ impl Replaced {
             Self::Only(replaced) => fingerprint(holding) == replaced,
             Self::Below { epoch, counter } => (held.epoch, held.counter) < (epoch, counter),
             Self::Unknown { .. } => false,
+            Self::Nothing { epoch, counter } => (held.epoch, held.counter) != (epoch, counter),
         })
     }
 }
@@ -69,6 +72,7 @@ enum StoredReplaced {
     Only(NonZeroU32),
     Below { counter: u64 },
     Unknown,
+    Nothing { counter: u64 },
 }
 
 impl Head {
@@ -77,6 +81,7 @@ impl Head {
             Replaced::Only(fingerprint) => StoredReplaced::Only(fingerprint),
             Replaced::Below { counter, .. } => StoredReplaced::Below { counter },
             Replaced::Unknown { .. } => StoredReplaced::Unknown,
+            Replaced::Nothing { counter, .. } => StoredReplaced::Nothing { counter },
         };
         let replaces = ends.and_then(|it| it.replaces).filter(|_| write.is_some()).map(stored);
         Self {
@@ -119,6 +124,9 @@ impl Head {
                 Replaced::Below { epoch: self.proposed_in.0, counter }
             }
             StoredReplaced::Unknown => Replaced::Unknown { epoch: ballot.epoch },
+            StoredReplaced::Nothing { counter } => {
+                Replaced::Nothing { epoch: self.proposed_in.0, counter }
+            }
         });
         Some(Ending { upload: UploadId(u128::from_be_bytes(upload)), replaces })
     }
@@ -153,11 +161,13 @@ mod tests {
     #[test]
     fn a_claims_entry_tells_what_it_ends_and_replaces_however_large_the_numbers() {
         let epoch = u64::MAX >> 1;
-        let write = Write { version: BALLOT.reborn_in(epoch), object: None };
+        let write =
+            Write { id: Default::default(), version: BALLOT.reborn_in(epoch), object: None };
         for replaces in [
             None,
             Some(Replaced::Only(NonZeroU32::MAX)),
             Some(Replaced::Below { epoch, counter: u64::MAX }),
+            Some(Replaced::Nothing { epoch, counter: u64::MAX }),
             Some(Replaced::Unknown { epoch: BALLOT.epoch }),
         ] {
             let ends = Some(Ending { upload: UPLOAD, replaces });
@@ -190,6 +200,10 @@ mod tests {
 
     #[test]
     fn a_claim_has_the_bytes_of_its_samples() {
-        cairn_samples::Samples::default().of::<Head>().of::<super::super::Write>().check("claim");
+        cairn_samples::Samples::default()
+            .of::<Head>()
+            .of::<super::super::Write>()
+            .of::<crate::VersionId>()
+            .check("claim");
     }
 }

@@ -8,11 +8,10 @@ use super::head::{Replaced, hash};
 use super::{Claim, Proposer};
 use crate::coordinator::commit::Resend;
 use crate::coordinator::conditional::{above_the_floor, next_step};
-use crate::coordinator::failed_writes::Sought;
 use crate::coordinator::tally::{Holding, version};
 use crate::floors::dispute_notice;
 use crate::message::{Content, Source};
-use crate::{Error, ObjectInfo, UploadId, key};
+use crate::{Error, ObjectInfo, UploadId, VersionId, key};
 
 /// Says that a completion whose claim has rotted did not happen, to a disk that returns with its
 /// commit. It is a tombstone of an epoch no older than that commit, so it lasts until the floor has
@@ -60,10 +59,10 @@ pub(super) fn is_multipart(write: Stat) -> bool {
 impl Replaced {
     /// The [`Veto`] of the completion is kept as the tombstone of this upload, which never was. Stored
     /// vetoes are found by it, so it must not change.
-    fn veto_id(self) -> UploadId {
+    pub(super) fn veto_id(self) -> UploadId {
         let (epoch, high, low) = match self {
             Self::Only(fingerprint) => (0, 0, fingerprint.get()),
-            Self::Below { epoch, counter } => {
+            Self::Below { epoch, counter } | Self::Nothing { epoch, counter } => {
                 (epoch, ((counter >> 32) + 1).min(u16::MAX.into()), counter as u32)
             }
             Self::Unknown { .. } => return Self::only(&None).veto_id(),
@@ -72,7 +71,7 @@ impl Replaced {
     }
 
     fn veto_key(self, key: &Key) -> Key {
-        key::upload_for(key, self.veto_id())
+        key::upload_for(&key::null_of(key), self.veto_id())
     }
 }
 
@@ -103,7 +102,7 @@ impl Proposer<'_> {
         let Some((upload, record)) = self.open_upload(claim).await? else { return Ok(()) };
         // Below any tombstone of it. Nothing reads a disputed record's metadata.
         let version = record.version.reborn_in(self.ballot.epoch).disputed();
-        let object = self.read_key().await?.holding.filter(|it| it.object.is_some());
+        let object = self.read(VersionId::Null).await?.holding.filter(|it| it.object.is_some());
         let veto = claim.ends.and_then(|it| it.replaces).map(|it| match it {
             // A commit over a tombstone may step from the floor, and then does not tell what it replaced.
             Replaced::Only(_) if it != Replaced::only(&object) => Replaced::only(&None).veto_id(),
@@ -121,15 +120,19 @@ impl Proposer<'_> {
     /// taken effect, or never will: a disk that hands it over later takes a ballot, and finds the veto.
     pub async fn settle_disputed_upload(&self, record: ObjectInfo) -> Result<(), Error> {
         let (coordinator, key) = (self.coordinator, self.key);
-        let damaged = coordinator.surface(key, Sought::Claim { hidden: None }).await?.damaged;
-        let finding = self.read_key().await?;
-        let held = version(&finding.holding);
+        let damaged = self.surface_unread_claim(None).await?;
+        let finding = self.read(VersionId::Null).await?;
+        let veto = DisputedUpload::read(&record).veto.map(UploadId);
+        let mut held = version(&finding.holding);
+        if let Some(veto) = veto.filter(|_| finding.route.versioning.has_versions()) {
+            held = version(&self.added_by(veto).await?).or(held);
+        }
         // Members obey no veto, so a commit that lies on one must first turn up or be made void.
         if damaged.iter().any(|&it| is_multipart(it) && Some(it.version) > held) {
             return Err(Error::Unavailable);
         }
         // A record that a restore has brought back names no veto.
-        let Some(veto) = DisputedUpload::read(&record).veto.map(UploadId) else { return Ok(()) };
+        let Some(veto) = veto else { return Ok(()) };
         // In a doubt the members may lack a commit that has been shown.
         finding.certain(finding.route.doubt.is_none())?;
         // An epoch that has ended, so that no completion can still be born in it.
@@ -140,18 +143,32 @@ impl Proposer<'_> {
         coordinator.commit(&veto, version, &Content::Tombstone, 0, Resend::Freely).await
     }
 
+    /// What has become of the version with an id that the completion with this `veto` has added.
+    pub(super) async fn added_by(&self, veto: UploadId) -> Result<Holding, Error> {
+        let is_it = |it: Stat| {
+            let Version { epoch, counter, .. } = it.version;
+            Replaced::Nothing { epoch, counter }.veto_id() == veto
+                && (is_multipart(it) || it.object.is_none())
+        };
+        Box::pin(self.coordinator.find_version(self.key, is_it)).await
+    }
+
     /// What takes the place of a claim that has expired. Its upload stays open, so its commit must
     /// never turn up, though that may lie on a disk which was not asked. So what the key holds is
     /// written again. That outranks the commit, or shows its disk that it was passed over.
-    pub(super) async fn void(&self) -> Result<Claim, Error> {
-        let finding = self.read_key().await?;
+    pub(super) async fn void(&self, id: VersionId) -> Result<Claim, Error> {
+        let finding = self.read(id).await?;
         let mut base = version(&finding.holding).unwrap_or_default();
         // In a doubt that commit may be the last copy of a write that was acknowledged. A dispute is
         // no reason to wait: only a write ends it, and the upload may be that write.
         if finding.certain(finding.route.doubt.is_none())?.is_none() {
             base = base.max(above_the_floor(&finding.route));
         }
-        match self.coordinator.claim_to_rewrite(self.key, finding.holding, next_step(base)).await {
+        match self
+            .coordinator
+            .claim_to_rewrite(&finding.key, finding.holding, next_step(base))
+            .await
+        {
             // The upload is then the way to get a good object, and must not wait for one.
             Err(Error::Damaged) => Ok(Claim::NOTHING),
             claim => claim,

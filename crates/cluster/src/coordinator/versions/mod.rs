@@ -1,32 +1,43 @@
-//! Objects with more than one version. So far only the signatures.
+//! Objects with more than one version.
+//!
+//! Each version is a register of its own (`key/version.rs`), and a delete marker is an empty object. So
+//! rounds, repair and garbage collection know nothing of versions.
+//!
+//! - A put, or a delete without an id, reserves under the name and commits to a new register.
+//! - A get reads whichever register stands highest (`current.rs`).
+//! - All else is a claim on the name (`claims.rs`), which first settles its failed puts (`failed_puts.rs`).
+//! - Listings (`list.rs`) go through the registers name by name (`walk.rs`).
+
+mod claims;
+mod current;
+mod failed_puts;
+mod list;
+mod walk;
 
 use std::sync::Arc;
 
-use cairn_map::Bucket;
+use cairn_map::{BucketId, Rule};
 
-use crate::{
-    Condition, Coordinator, Deletion, Error, ListQuery, ListedVersion, Listing, VersionId,
-};
+pub(super) use self::claims::{Placement, marker};
+use crate::message::Op;
+use crate::{Coordinator, Error, key};
 
 impl Coordinator {
-    /// Deletes one version for good.
-    pub async fn delete_version(
-        self: &Arc<Self>,
-        _: &Bucket,
-        _: &str,
-        _: VersionId,
-        _: Option<&Condition<'_>>,
-    ) -> Result<Option<Deletion>, Error> {
-        Err(Error::Unavailable)
+    /// Whether the bucket of `key` has ever had versioning, as far as this node knows.
+    pub(super) fn has_versions(&self, key: &[u8]) -> bool {
+        key::versioning(&self.node.peek_map(), key).has_versions()
     }
 
-    /// One page of a bucket's versions.
-    pub async fn list_versions(
-        self: &Arc<Self>,
-        _: &Bucket,
-        _: &ListQuery,
-        _: Option<VersionId>,
-    ) -> Result<Listing<ListedVersion>, Error> {
-        Err(Error::Unavailable)
+    /// Comes after a change of mode. Until a quorum of each partition has heard of it, a node with an old
+    /// map could still write in the old mode.
+    pub(super) async fn spread_mode(self: &Arc<Self>, bucket: BucketId) -> Result<(), Error> {
+        if !self.obeys(Rule::ModeBarrier) {
+            return Ok(());
+        }
+        self.ask_every_partition(Op::NoteMode { bucket }, drop).await.or(Err(Error::Unavailable))
+    }
+
+    pub(super) fn obeys(&self, rule: Rule) -> bool {
+        self.node.peek_map().obeys(rule)
     }
 }

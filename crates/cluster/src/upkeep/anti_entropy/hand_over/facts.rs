@@ -230,8 +230,8 @@ impl HandOver<'_> {
             || !map.have_every_write(id, &lacking)
     }
 
-    /// Whether one of `seats` knows `ours` for a completion that did not happen. In a doubt it is
-    /// wanted all the same.
+    /// Whether one of `seats` knows `ours` for a completion that did not happen, or they are two voters
+    /// and a claim on another version has passed it over. In a doubt it is wanted all the same.
     pub(super) async fn is_vetoed(
         &self,
         route: &Route,
@@ -246,7 +246,12 @@ impl HandOver<'_> {
                 }
             }
         }
-        Ok(false)
+        // Below the floor, only what an operator may have given up gets this far.
+        let has_failed =
+            route.is_read_quorum(|it| seats.contains(&it)) && !is_below(ours.version, route.floor);
+        Ok(has_failed
+            && route.doubt.is_none()
+            && self.host.coordinator().is_passed_over(key, ours).await?)
     }
 
     /// Whether one of `seats` is a witness against a value. A claim has that born anew, so they could

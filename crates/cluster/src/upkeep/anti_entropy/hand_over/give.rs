@@ -209,7 +209,13 @@ impl HandOver<'_> {
         let written = self
             .host
             .coordinator()
-            .write_as_claim(self.disk, key, Stat { version, ..ours }, content, is_wanted)
+            .write_as_claim(
+                self.disk,
+                key,
+                (Stat { version, ..ours }, is_given_up),
+                content,
+                is_wanted,
+            )
             .await;
         written.or(Err(Refusal::Unreachable))
     }

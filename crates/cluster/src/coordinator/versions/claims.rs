@@ -1,0 +1,149 @@
+//! Where a conditional write goes among a name's versions, and deleting one by its id.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cairn_map::{Bucket, Rule, Versioning};
+use cairn_store::{Attributes, Key, Stat, Version};
+
+use super::walk::{Next, Walk, one_name};
+use crate::api::ObjectExtension;
+use crate::coordinator::claim::{Claim, Proposer, Write};
+use crate::coordinator::commit::Resend;
+use crate::coordinator::completion::unconditional;
+use crate::coordinator::conditional::{above_the_floor, check, next_step};
+use crate::coordinator::dating::Dating;
+use crate::coordinator::get::Subject;
+use crate::coordinator::quorum_read::Finding;
+use crate::coordinator::reserve::Author;
+use crate::coordinator::tally::{Holding, version};
+use crate::message::{Content, EntryFor, Source};
+use crate::{Address, Condition, Coordinator, Deletion, Error, Position, Sender, VersionId, key};
+
+/// Where a write goes.
+#[derive(Clone, Copy)]
+pub(in crate::coordinator) struct Placement {
+    /// Which register of its name.
+    pub id: VersionId,
+    /// Its version in that register.
+    pub version: Version,
+    pub dating: Dating,
+    /// The mode under which that was decided.
+    pub versioning: Versioning,
+}
+
+/// The attributes, so far without a date, and the metadata of a delete marker.
+pub(in crate::coordinator) fn marker() -> (Attributes, Bytes) {
+    let extension = ObjectExtension::DeleteMarker.into();
+    (Attributes { extension, ..Attributes::default() }, Bytes::new())
+}
+
+impl Coordinator {
+    /// The register and the version that come directly after `current`, so that any plain write which
+    /// overlaps this one is the later. `null` is what the null version had just before that was read.
+    pub(in crate::coordinator) async fn place_above(
+        self: &Arc<Self>,
+        ballot: Version,
+        current: &Finding,
+        null: &Finding,
+    ) -> Result<(VersionId, Version), Error> {
+        let (name, route) = (key::null_of(&current.key), &current.route);
+        let mut base = version(&current.holding).map(|it| key::position(&current.key, it));
+        // A write that has failed under the last mode may turn up yet, and must stay beneath this one.
+        if route.versioning.has_versions() && self.obeys(Rule::StepFromModeChange) {
+            base = base
+                .max(Some(Position { epoch: route.mode_changes.last.0, ..Position::default() }));
+        }
+        let base = base.unwrap_or_default();
+        if route.versioning != Versioning::Enabled {
+            let mut below = version(&null.holding).unwrap_or_default().max(base.to_version());
+            // Members may still have tombstones from below the floor, which they report as absence.
+            if null.holding.is_none_or(|it| it.object.is_none()) && self.obeys(Rule::StepFromFloor)
+            {
+                below = below.max(above_the_floor(&null.route));
+            }
+            return Ok((VersionId::Null, Version { born: ballot.born, ..next_step(below) }));
+        } else if !self.obeys(Rule::StepFromCurrent) {
+            return self.choose_version(&name, Author::Claim).await.map(|it| (it.id, it.version));
+        }
+        let nonce = if self.obeys(Rule::Nonce) { self.node.env.runtime.random() as u32 } else { 0 };
+        let position =
+            Position { step: base.step.checked_add(1).ok_or(Error::Damaged)?, nonce, ..base };
+        // The position orders it. Its version is of this epoch, so that no floor has passed that.
+        Ok((key::id_of_write(&name, route.versioning, position)?, ballot))
+    }
+
+    /// What the version of a name holds that `is_wanted`, of those with ids.
+    pub(in crate::coordinator) async fn find_version(
+        self: &Arc<Self>,
+        null: &Key,
+        is_wanted: impl Fn(Stat) -> bool,
+    ) -> Result<Holding, Error> {
+        let mut found = None;
+        let visit = |register: Key, stat| {
+            found = Some(stat).filter(|&it| key::is_version(&register) && is_wanted(it));
+            Ok(if found.is_some() { Next::Stop } else { Next::Older })
+        };
+        self.walk(one_name(null), Walk::default(), visit).await?;
+        Ok(found)
+    }
+
+    /// Deletes one version or marker for good, if `condition` holds of it. `None` if there is no such
+    /// version. Without a condition, one that is damaged or disputed is deleted too.
+    pub async fn delete_version(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: VersionId,
+        condition: Option<&Condition<'_>>,
+    ) -> Result<Option<Deletion>, Error> {
+        let null = key::null_of(Subject::of(bucket, Address { name, version_id: Some(id) })?.key());
+        if id == VersionId::Null
+            && condition.is_none()
+            && let Some(version) = self.delete_if_unversioned(&null).await?
+        {
+            return Ok(Some(Deletion { version, marker: None }));
+        }
+        let removed = Box::pin(self.remove(&null, id, condition)).await;
+        if condition.is_some() { removed } else { removed.map_err(unconditional) }
+    }
+
+    /// In a bucket that has never had versions, the null version is the object, and needs no claim.
+    async fn delete_if_unversioned(self: &Arc<Self>, null: &Key) -> Result<Option<Version>, Error> {
+        if self.has_versions(null) {
+            return Ok(None);
+        }
+        let _turn = self.turn_to_delete(null).await?;
+        self.require_room_to_delete(null).await?;
+        let Placement { version, versioning, .. } =
+            self.choose_version(null, Author::Plain).await?;
+        if versioning.has_versions() {
+            return Ok(None);
+        }
+        Sender::confirm()?;
+        self.commit(null, version, &Content::Tombstone, 0, Resend::of_plain_write(null)).await?;
+        Ok(Some(version))
+    }
+
+    async fn remove(
+        self: &Arc<Self>,
+        null: &Key,
+        id: VersionId,
+        condition: Option<&Condition<'_>>,
+    ) -> Result<Option<Deletion>, Error> {
+        let mut proposer = Proposer::prepare_to_remove(self, null, id).await?;
+        let finding = proposer.read(id).await?;
+        let found = finding.certain(condition.is_none() && finding.route.doubt.is_none())?;
+        condition.map_or(Ok(()), |it| check(it, found))?;
+        let Some(info) = found else { return Ok(None) };
+        let _turn = self.turn_to_delete(null).await?;
+        let freed_bytes = async { Ok(info.size_bytes) };
+        Box::pin(self.require_room_for_claim(null, EntryFor::Ending, freed_bytes)).await?;
+        // A tombstone is never disputed.
+        let version = Version { born: Default::default(), ..next_step(info.version) };
+        let write = Some(Write { id, version, object: None });
+        let claim = Claim { write, ends: None, body: Source::Nothing, size_bytes: 0 };
+        let version = proposer.propose(claim).await?.unwrap_or(version);
+        Ok(Some(Deletion { version, marker: info.is_marker().then_some(id) }))
+    }
+}

@@ -1,0 +1,90 @@
+//! Listing every version.
+
+use std::sync::Arc;
+
+use cairn_map::Bucket;
+use cairn_store::Key;
+
+use super::walk::{Next, Walk};
+use crate::coordinator::get::{Subject, undisputed};
+use crate::coordinator::list::{Item, Scope, page_of};
+use crate::coordinator::quorum_read::Goal;
+use crate::key::{self, Kind};
+use crate::{
+    Coordinator, Error, ListQuery, ListedVersion, Listing, ObjectInfo, Position, VersionId,
+};
+
+/// What a listing has found so far.
+pub(super) struct Lines {
+    pub items: Vec<Item>,
+    limit: usize,
+}
+
+impl Lines {
+    pub fn new(limit: usize) -> Self {
+        Self { items: Vec::new(), limit }
+    }
+
+    /// Adds a version, or its common prefix. Says where to go on, if that leaves anything out.
+    pub fn add(&mut self, scope: &Scope, register: Key, info: ObjectInfo) -> Option<Next> {
+        let null = key::null_of(&register);
+        let prefix = scope.common_prefix(&null);
+        self.items.push(match prefix {
+            Some(prefix) => Item::Prefix(null.slice_ref(prefix)),
+            None => Item::Entry(register, info),
+        });
+        let is_full = self.items.len() >= self.limit;
+        if is_full { Some(Next::Stop) } else { prefix.map(|it| Next::From(key::beyond(it))) }
+    }
+}
+
+impl Coordinator {
+    /// One page of a bucket's versions and markers, by name and then from the newest down. With
+    /// `after_id`, it starts with the older versions of the name `query.after`.
+    ///
+    /// That version need not exist any more. But if it is a null version that has since been replaced,
+    /// or whose tombstone has been dropped, versions of its name may be listed again.
+    pub async fn list_versions(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        query: &ListQuery,
+        after_id: Option<VersionId>,
+    ) -> Result<Listing<ListedVersion>, Error> {
+        let mut resumed = None;
+        let scope = Scope::of(bucket, Kind::Object, query, |after| {
+            let null = key::object(bucket, after)?;
+            resumed = after_id.map(|id| (null.clone(), id));
+            Ok(if after_id.is_some() { null } else { key::successor(&null) })
+        })?;
+        let limit = query.limit.saturating_add(1);
+        let mut walk = Walk { limit, ..Walk::default() };
+        // The name that is being listed, and its current version.
+        let mut latest = None;
+        if let Some((null, id)) = resumed.filter(|(null, _)| scope.range.contains(null)) {
+            let subject = Subject::Current(null.clone());
+            let (held, current) = futures::try_join!(
+                Box::pin(self.read_quorum(&null, Goal::Stat)),
+                Box::pin(self.locate(&subject, Goal::Stat))
+            )?;
+            let position = match id {
+                VersionId::Own(position) => position,
+                VersionId::Null => {
+                    held.holding.map_or(Position::TOP, |it| Position::of(it.version))
+                }
+            };
+            walk.beneath = Some((position, held.holding));
+            latest = Some((null[key::HEAD_BYTES..].to_vec(), key::version_id(&current.key)));
+        }
+        let mut lines = Lines::new(limit);
+        let visit = |register: Key, stat| {
+            let info = undisputed(&register, &Some(stat), scope.possibly_stale)?;
+            Ok(info.and_then(|info| lines.add(&scope, register, info)).unwrap_or(Next::Older))
+        };
+        self.walk(scope.clone(), walk, visit).await?;
+        Ok(page_of(&lines.items, query.limit, |key, info| {
+            latest.take_if(|(name, _)| name != key.name);
+            let (_, id) = latest.get_or_insert_with(|| (key.name.to_vec(), info.version_id));
+            Some(ListedVersion { info, is_latest: *id == info.version_id })
+        }))
+    }
+}

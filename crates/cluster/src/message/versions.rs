@@ -1,0 +1,78 @@
+//! What nodes say to each other about names that have versions.
+
+use std::time::Duration;
+
+use cairn_store::Stat;
+use serde::{Deserialize, Serialize};
+
+use super::{Contents, Refusal, Reply};
+use crate::VersionId;
+
+/// Makes a scan of null versions give each name's other versions too.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct VersionScan {
+    /// Of the name that the range starts with, only the versions with ids that follow this one.
+    pub after: Option<VersionId>,
+    /// Whether to leave out what lies beneath a name's current version.
+    pub only_current: bool,
+}
+
+/// What such a scan has left out after a key. It goes by name, and within a name it takes the null
+/// version first, and then the others from the newest down.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Skip {
+    /// The older versions of its name.
+    Versions,
+    /// The later names with its common prefix.
+    Names,
+    /// Everything, as the page is full.
+    Rest,
+}
+
+/// The answer about a name's [top](crate::key::top).
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Top {
+    /// Which register that is on this disk.
+    pub id: VersionId,
+    answer: Answer,
+}
+
+/// The replies that a read can have. A `Reply` in its place could be nested without end.
+#[derive(Debug, Serialize, Deserialize)]
+enum Answer {
+    Stat(Option<Stat>),
+    Opened(Option<Stat>, Option<Contents>),
+    Occupied(Stat, Duration),
+}
+
+impl Top {
+    pub fn new(id: VersionId, reply: Reply) -> Result<Self, Refusal> {
+        let answer = match reply {
+            Reply::Stat(stat) => Answer::Stat(stat),
+            Reply::Opened(stat, contents) => Answer::Opened(stat, contents),
+            Reply::Occupied(stat, wait) => Answer::Occupied(stat, wait),
+            _ => return Err(Refusal::Unreachable),
+        };
+        Ok(Self { id, answer })
+    }
+
+    pub fn stat(&self) -> Option<Stat> {
+        match self.answer {
+            Answer::Stat(stat) | Answer::Opened(stat, _) => stat,
+            Answer::Occupied(stat, _) => Some(stat),
+        }
+    }
+
+    pub(super) fn contents(&mut self) -> Option<&mut Contents> {
+        let Answer::Opened(_, contents) = &mut self.answer else { return None };
+        contents.as_mut()
+    }
+
+    pub fn into_reply(self) -> Reply {
+        match self.answer {
+            Answer::Stat(stat) => Reply::Stat(stat),
+            Answer::Opened(stat, contents) => Reply::Opened(stat, contents),
+            Answer::Occupied(stat, wait) => Reply::Occupied(stat, wait),
+        }
+    }
+}

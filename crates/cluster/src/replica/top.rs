@@ -1,0 +1,54 @@
+//! Finding which register of a name stands highest on this disk.
+
+use cairn_store::{Handle, Key, Sight, Stat};
+
+use super::Handler;
+use crate::entry::counts;
+use crate::key;
+use crate::message::{Op, Refusal, Reply, Response, Top};
+
+impl Handler<'_> {
+    /// Serves a read of a name's [top](key::top) as one of the register that is there.
+    pub(super) async fn serve_top(&self, top: &Key, op: &Op) -> Response {
+        let (null, mut sight) = (key::null_of(top), self.prompt_sight());
+        if matches!(op, Op::Attest { .. }) {
+            self.attest(&null).await?;
+            sight = Sight::Latest;
+        }
+        let (register, stat) = self.top(&null, sight).await?;
+        let id = key::version_id(&register);
+        let reply = match *op {
+            Op::Open { range, opener, .. } => self.open(register, range, opener).await?,
+            _ => Reply::Stat(stat),
+        };
+        // If it has vanished meanwhile, that does not show that the name has nothing.
+        let top = Some(Top::new(id, reply)?).filter(|it| it.stat().is_some() || stat.is_none());
+        top.map(|it| Reply::Top(Box::new(it))).ok_or(Refusal::Missing)
+    }
+
+    /// The register and what it holds. If the name has nothing, that is its null version.
+    pub(super) async fn top(
+        &self,
+        null: &Key,
+        sight: Sight,
+    ) -> Result<(Key, Option<Stat>), Refusal> {
+        let horizon = self.admit(null, |route| route.horizon).await?;
+        let (mut rest, mut newest) = (key::versions_of(null), None);
+        while newest.is_none() && !rest.is_empty() {
+            let page = self.replica.store.first(rest.clone(), sight).await?;
+            newest = page.entries.into_iter().find(|(_, stat)| counts(stat, horizon));
+            rest.start = page.next.unwrap_or_else(|| rest.end.clone());
+        }
+        if let Some((register, _)) = &newest {
+            self.replica.note_writes_of(register).await?;
+        }
+        // Last, as it also checks that the epoch has lasted.
+        let held = self.look_up(null, sight, Handle::stat_with, |stat| stat).await?;
+        let newest = newest.map(|(register, stat)| (register, Some(stat)));
+        let position = |(register, stat): &(Key, Option<Stat>)| {
+            stat.map(|it| key::position(register, it.version))
+        };
+        let null = (null.clone(), held);
+        Ok(newest.filter(|it| position(it) > position(&null)).unwrap_or(null))
+    }
+}

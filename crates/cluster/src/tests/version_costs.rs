@@ -1,0 +1,119 @@
+//! What requests cost in a bucket with versions: calls, flushes and reads of the disks.
+
+use std::collections::BTreeMap;
+
+use cairn_map::Versioning::{Enabled, Suspended};
+use cairn_store::{Geometry, Header, Version};
+use futures::future::{join, try_join_all};
+use tokio::time::sleep;
+
+use super::stage::{SEEK, Stage, body, timed};
+use crate::{Config, Position, VersionId, key};
+
+#[derive(Debug, PartialEq)]
+struct Cost {
+    /// By what they ask.
+    calls: BTreeMap<String, usize>,
+    flushes: u64,
+    reads: u64,
+}
+
+async fn cost<T>(stage: &Stage, request: impl Future<Output = T>) -> Cost {
+    let totals = || {
+        let stats = [1, 2, 3].map(|disk| stage.store(disk).stats());
+        [
+            stats.iter().map(|it| it.flush_count).sum::<u64>(),
+            stats.iter().map(|it| it.io.reads).sum(),
+        ]
+    };
+    stage.calls("").await;
+    let [flushes, reads] = totals();
+    request.await;
+    sleep(10 * SEEK).await;
+    let mut calls = BTreeMap::new();
+    for call in stage.world.log.lock().iter() {
+        *calls
+            .entry(call.request.chars().take_while(char::is_ascii_alphabetic).collect())
+            .or_default() += 1;
+    }
+    Cost { calls, flushes: totals()[0] - flushes, reads: totals()[1] - reads }
+}
+
+/// Of a put, a get, and a get of a missing key.
+async fn plain_costs(stage: &Stage, name: &str) -> [Cost; 3] {
+    let bytes = body(1, 1000);
+    // The first write in a new mode flushes that to the catalogs.
+    stage.put(name, &bytes).await.unwrap();
+    [
+        cost(stage, async { stage.put(name, &bytes).await.unwrap() }).await,
+        cost(stage, async { assert_eq!(stage.get(name).await.unwrap(), bytes) }).await,
+        cost(stage, async { stage.get("missing").await.unwrap_err() }).await,
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+async fn versions_cost_a_put_or_a_get_no_further_call_flush_or_read() {
+    for (stage, voters) in [(Stage::new().await, 3), (Stage::on_physical_machines().await, 2)] {
+        let unversioned = plain_costs(&stage, "k").await;
+        let [put, get, _] = &unversioned;
+        assert_eq!(put.calls, [("Commit".into(), 3), ("Reserve".into(), voters)].into());
+        assert_eq!(get.calls, [("Open".into(), 1), ("Stat".into(), voters - 1)].into());
+        assert_eq!([put.flushes, put.reads, get.flushes, get.reads], [3, 0, 0, 1]);
+        for mode in [Enabled, Suspended] {
+            stage.set_versioning(mode).await;
+            assert_eq!(plain_costs(&stage, "k").await, unversioned, "{mode:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_does_not_wait_for_the_flush_of_a_newer_version() {
+    let stage =
+        Stage::with(3, vec![[1, 2, 3]], Config { cache_bytes: 1 << 20, ..Stage::config() }).await;
+    stage.put("k", &body(1, 100)).await.unwrap();
+    stage.set_versioning(Enabled).await;
+    stage.put("k", &body(2, 100)).await.unwrap();
+    stage.seek("k").await;
+    let get = async {
+        sleep(SEEK / 4).await;
+        timed(stage.get("k")).await
+    };
+    let (put, (got, took)) = join(stage.put("k", &body(3, 100)), get).await;
+    assert!(put.is_ok() && got == Ok(body(2, 100)) && took < SEEK / 4, "{took:?}");
+    assert_eq!(stage.get("k").await, Ok(body(3, 100)));
+}
+
+/// A stage on which "long" has so many old versions.
+async fn with_history(count: u64) -> Stage {
+    let config = Config { memory_snapshots: false, ..Stage::config() };
+    let geometry = Geometry::new(256 << 20, None);
+    let stage = Stage::with_disks(&[geometry; 3], vec![[1, 2, 3]], config).await;
+    stage.set_versioning(Enabled).await;
+    let null = key::object(&stage.bucket, "long").unwrap();
+    for store in [1, 2, 3].map(|disk| stage.store(disk)) {
+        let put = |counter| {
+            let version = Version { counter, ..Version::default() };
+            let key = key::register(&null, VersionId::Own(Position::of(version)));
+            let (attributes, metadata) = Default::default();
+            store.put(Header { key, version, attributes, metadata }, Vec::new())
+        };
+        for start in (0..count).step_by(1000) {
+            try_join_all((start..start + 1000).map(put)).await.unwrap();
+        }
+        store.checkpoint().await.unwrap();
+    }
+    stage
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_with_100_000_versions_costs_what_one_with_two_does() {
+    let stage = with_history(100_000).await;
+    assert_eq!(plain_costs(&stage, "long").await, plain_costs(&stage, "short").await);
+    let undo = async |name| {
+        let marker = stage.client.delete(&stage.bucket, name).await.unwrap().marker.unwrap();
+        stage.client.delete_version(&stage.bucket, name, marker, None).await.unwrap();
+        stage.get(name).await.unwrap();
+    };
+    let [long, short] = [cost(&stage, undo("long")).await, cost(&stage, undo("short")).await];
+    assert_eq!((long.calls["Scan"], long.reads), (short.calls["Scan"], short.reads));
+}
