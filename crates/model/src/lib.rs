@@ -1,7 +1,8 @@
 //! The reference models that Cairn is checked against. They share no code with it.
 //!
 //! [`store`] says what one disk may answer, and what a crash may leave on it. [`register`] says
-//! what a whole cluster may answer.
+//! what a whole cluster may answer, and [`versions`] the same for a bucket that keeps versions.
 
 pub mod register;
 pub mod store;
+pub mod versions;
