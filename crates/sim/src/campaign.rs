@@ -110,7 +110,8 @@ impl Campaign {
                 if index >= self.runs {
                     break;
                 }
-                let run = Run { seed: self.first_seed.wrapping_add(index), trace: self.trace };
+                let run =
+                    Run { trace: self.trace, ..Run::quiet(self.first_seed.wrapping_add(index)) };
                 let _permit = Permit::acquire(most_at_once);
                 under_way.lock().insert(run.seed, Instant::now());
                 let outcome = catching_panics(run.seed, &summary, || simulation(run));

@@ -13,12 +13,14 @@ pub struct Run {
     pub seed: u64,
     /// Whether to print each step. It must change nothing else.
     pub trace: bool,
+    /// Whether the clients of a random cluster use versioning.
+    pub has_versions: bool,
 }
 
 impl Run {
-    /// A run that prints nothing.
+    /// A run that prints nothing, and has no versions.
     pub fn quiet(seed: u64) -> Self {
-        Self { seed, trace: false }
+        Self { seed, trace: false, has_versions: false }
     }
 }
 

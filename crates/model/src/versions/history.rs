@@ -169,6 +169,11 @@ impl<R: Rank> History<R> {
         Self { first_mode, operations, ignored: BTreeSet::new(), unnamed_markers: BTreeSet::new() }
     }
 
+    /// Whether it keeps every promise. This spends no time on saying why not.
+    pub fn holds(&self) -> bool {
+        matches!(self.verdict(), Verdict::Holds)
+    }
+
     /// Checks every promise. A history that takes too long to decide fails too.
     pub fn check(&self) -> Result<(), Violation<R>> {
         match self.verdict() {

@@ -211,9 +211,6 @@ impl<R: Rank> Planner<'_, R> {
         versions: &[Version<R>],
         is_paged: bool,
     ) -> Result<(), &'static str> {
-        if !self.is_in_order(versions) {
-            return Err("not linearizable: a listing has versions out of order");
-        }
         for &version in versions {
             let is_certain = self.plan.was_told_before(version.id, listing.start)
                 && !self.plan.may_be_deleted_by(version.id, listing.end());
@@ -232,6 +229,10 @@ impl<R: Rank> Planner<'_, R> {
             _ => false,
         };
         let may_have_moved = is_paged && self.history.operations.iter().any(may_move_null);
+        let may_have_gone = is_paged && self.plan.may_be_deleted_by(Id::Null, listing.end());
+        if !self.is_in_order(versions, may_have_moved || may_have_gone) {
+            return Err("not linearizable: a listing has versions out of order");
+        }
         if !listed.contains(&Id::Null) && !may_have_moved {
             self.push(listing, Some(Sight::Missing(Id::Null)), vec![], false);
         }
@@ -249,7 +250,7 @@ impl<R: Rank> Planner<'_, R> {
 
     /// Ids must fall. The null version must lie above all that was over before its put began, and
     /// beneath every acknowledged put that began after its answer.
-    fn is_in_order(&self, versions: &[Version<R>]) -> bool {
+    fn is_in_order(&self, versions: &[Version<R>], is_null_adrift: bool) -> bool {
         let own = versions.iter().map(|it| it.id).filter(|&id| id != Id::Null);
         let is_placed = |(at, null): (usize, &Version<R>)| {
             let is_its_put = |it: &&Operation<R>| {
@@ -267,6 +268,6 @@ impl<R: Rank> Planner<'_, R> {
         };
         let mut nulls = versions.iter().enumerate().filter(|it| it.1.id == Id::Null);
         own.is_sorted_by(|newer, older| newer > older)
-            && (self.history.ignored.contains(&Id::Null) || nulls.all(is_placed))
+            && (is_null_adrift || self.history.ignored.contains(&Id::Null) || nulls.all(is_placed))
     }
 }

@@ -4,7 +4,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use cairn_bench::history::Condition;
-use cairn_cluster::{ByteRange, Error, ListQuery};
+use cairn_cluster::{Address, ByteRange, Error, ListQuery, VersionId};
+use cairn_map::Versioning;
 
 use super::layout::{WINDOW_BYTES, ms};
 use super::machinery::{dice, executor};
@@ -27,6 +28,12 @@ enum Request {
     CopyOntoItself,
     /// Anything that can be done in a bucket that is removed whenever it is found empty.
     InPassingBucket,
+    GetVersion,
+    DeleteVersion,
+    TagVersion,
+    CopyCurrent,
+    ListVersions,
+    SetVersioning,
 }
 
 /// What a run's clients do.
@@ -76,6 +83,27 @@ impl Workload {
         Self { think_time, longest_windows: dice::one_of([USUAL_WINDOWS, 20]), ..Self::draw() }
     }
 
+    /// The same, with the requests that versioning adds, on fewer names.
+    #[must_use]
+    pub fn with_versions(self) -> Self {
+        let counterpart = |request| match request {
+            Request::SetTags => Request::TagVersion,
+            Request::GetTags => Request::GetVersion,
+            Request::CopyOntoItself => Request::CopyCurrent,
+            other => other,
+        };
+        let weights = [
+            (Request::Put, dice::one_of([0, 3])),
+            (Request::GetVersion, dice::one_of([0, 1, 3])),
+            (Request::DeleteVersion, dice::one_of([0, 2, 4, 8])),
+            (Request::ListVersions, dice::one_of([0, 0, 1, 3])),
+            (Request::SetVersioning, dice::one_of([0, 0, 1, 3])),
+        ];
+        let added = weights.into_iter().flat_map(|(request, weight)| vec![request; weight]);
+        let mix = self.mix.into_iter().map(counterpart).chain(added).collect();
+        Self { mix, keys: self.keys.min(dice::one_of([1, 2, 12])), ..self }
+    }
+
     /// The name of one of its keys. They lie in two folders.
     pub fn name(key: usize) -> String {
         format!("{}/{key}", ["cats", "dogs"][key % 2])
@@ -98,7 +126,12 @@ impl Workload {
         };
         let mut clients: futures::stream::FuturesUnordered<_> =
             (0..self.clients).map(client).collect();
-        while futures::StreamExt::next(&mut clients).await.is_some() {}
+        let work = async { while futures::StreamExt::next(&mut clients).await.is_some() {} };
+        if world.layout.has_versions {
+            futures::join!(work, enable_versioning(world, &goes_on));
+        } else {
+            work.await;
+        }
     }
 
     async fn request(&self, world: &World, client: &Client) -> Result<(), Error> {
@@ -114,7 +147,21 @@ impl Workload {
             Request::SetTags => client.set_tags(&name).await,
             Request::GetTags => client.get_tags(&name).await,
             Request::CopyOntoItself => client.copy_onto_itself(&name).await,
-            Request::InPassingBucket => in_passing_bucket(client).await,
+            Request::InPassingBucket => in_passing_bucket(world, client).await,
+            Request::GetVersion => {
+                let address = Address { name: &name, version_id: Some(any_id(client, &name)) };
+                client.get(address).await.map(drop)
+            }
+            Request::DeleteVersion => client.delete_version(&name, any_id(client, &name)).await,
+            Request::TagVersion => {
+                client.tag_version(&name, dice::chance(0.5).then(|| any_id(client, &name))).await
+            }
+            Request::CopyCurrent => client.copy_current(&name).await,
+            Request::ListVersions => {
+                let prefix = dice::one_of(["", "", "cats/", &name]);
+                client.list_versions(prefix, dice::one_of([1, 3, 100])).await.map(drop)
+            }
+            Request::SetVersioning => client.set_versioning(any_mode()).await,
         }
     }
 
@@ -186,14 +233,38 @@ fn send_later(world: &World, request: impl Future<Output = ()> + 'static) {
     });
 }
 
-async fn in_passing_bucket(client: &Client) -> Result<(), Error> {
+async fn in_passing_bucket(world: &World, client: &Client) -> Result<(), Error> {
     let client = client.clone().in_bucket(client.find_or_create_bucket("passing").await?);
-    match dice::within(0..4) {
+    match dice::within(0..if world.layout.has_versions { 9 } else { 4 }) {
         0 => client.put("key", any_size()).await.map(drop),
         1 => client.get("key").await.map(drop),
         2 => client.delete("key").await,
-        _ => client.remove_bucket().await,
+        3 => client.remove_bucket().await,
+        4 => client.set_versioning(any_mode()).await,
+        _ => client.delete_version("key", any_id(&client, "key")).await,
     }
+}
+
+/// As a rule at once, and otherwise after names have come to have null versions.
+async fn enable_versioning(world: &Rc<World>, goes_on: impl Fn() -> bool) {
+    executor::sleep(dice::one_of([ms(0), ms(0), ms(200), ms(1500)])).await;
+    while goes_on() {
+        let enable = world.client(world.any_machine().id).set_versioning(Versioning::Enabled);
+        if executor::timeout(ms(1000), enable).await == Some(Ok(())) {
+            return;
+        }
+        executor::sleep(ms(100)).await;
+    }
+}
+
+fn any_mode() -> Versioning {
+    dice::one_of([Versioning::Enabled, Versioning::Enabled, Versioning::Suspended])
+}
+
+/// Mostly one of the newest, where a change decides what a get finds.
+fn any_id(client: &Client, name: &str) -> VersionId {
+    let newest = client.known_ids(name).into_iter().rev();
+    dice::pick(newest.take(dice::one_of([0, 1, 1, 1, 2, 3, usize::MAX]))).unwrap_or_default()
 }
 
 fn any_size() -> u64 {

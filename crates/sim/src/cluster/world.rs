@@ -14,7 +14,7 @@ use cairn_store::Key;
 
 use super::layout::ms;
 use super::machinery::{Drive, Network, REGISTRY, SimRegistry, address_of, dice, executor};
-use super::oracle::{self, History, Order, Tags, Timelines};
+use super::oracle::{self, History, Order, Stacks, Tags, Timelines};
 use super::{Crash, Layout, Machine};
 use crate::Violation;
 
@@ -41,6 +41,7 @@ pub struct World {
     /// Where and when the operator wiped a drive.
     pub(super) wipes: RefCell<Vec<(NodeId, Duration)>>,
     pub(super) tags: Tags,
+    pub(super) stacks: Stacks,
     pub(super) timelines: Timelines,
     machines: RefCell<Vec<Rc<Machine>>>,
     /// What started the registry.
@@ -78,6 +79,7 @@ impl World {
             absences,
             wipes,
             tags,
+            stacks: Stacks::default(),
             timelines,
             machines,
             requests,

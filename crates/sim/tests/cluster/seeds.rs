@@ -185,7 +185,7 @@ fn one_seed_gives_one_trace_whatever_ran_before_it() {
 
 #[test]
 fn printing_the_trace_does_not_change_it() {
-    let run = |trace| simulate_without(None, Run { seed: 1, trace });
+    let run = |trace| simulate_without(None, Run { trace, ..Run::quiet(1) });
     assert_eq!(run(true), run(false));
 }
 

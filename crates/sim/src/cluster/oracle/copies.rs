@@ -179,6 +179,14 @@ impl Copies {
         states.filter(|state| state.shows(version)).map(|state| state.since).min()
     }
 
+    /// When the second had.
+    pub fn second_flush(&self, version: Version) -> Option<Duration> {
+        let first = |it: &Timeline| Some(it.states.iter().find(|it| it.shows(version))?.since);
+        let mut flushes = Vec::from_iter(self.0.iter().filter_map(first));
+        flushes.sort_unstable();
+        flushes.get(1).copied()
+    }
+
     /// The highest tombstone that any drive had flushed by `time`, of those no higher than `highest`.
     pub fn tombstone_up_to(&self, highest: Option<Version>, time: Duration) -> Option<Version> {
         let tombstones = self.entries(time).filter(|it| it.object.is_none()).map(|it| it.version);

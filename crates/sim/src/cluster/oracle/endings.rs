@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use cairn_cluster::key;
+use cairn_cluster::{VersionId, key};
 use cairn_store::{Key, Version};
 
 use super::Excuse;
@@ -15,8 +15,8 @@ use crate::cluster::machinery::executor;
 /// What a client has been told became of an upload.
 #[derive(Debug, Clone, Copy)]
 pub enum Ending {
-    /// It is now the object with this version.
-    Completed(Version),
+    /// It is now the object with this id and version.
+    Completed(VersionId, Version),
     /// It left no object.
     Aborted,
 }
@@ -63,8 +63,8 @@ impl Ending {
         let (copies, highest) = limits.copies_behind(told, told);
         let tombstone = copies.tombstone_up_to(highest, told);
         let mut writes = Vec::from_iter(tombstone.map(|version| (record.clone(), version)));
-        if let Self::Completed(version) = self {
-            writes.push((key::object_of(record), version));
+        if let Self::Completed(id, version) = self {
+            writes.push((key::register(&key::object_of(record), id), version));
         }
         let excuse = |(key, version): &(Key, Version)| {
             let limits = Limits::of(world, key);

@@ -1,0 +1,93 @@
+//! What the finale adds in a run with versions. In any other, all of this does nothing.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use cairn_cluster::Error;
+use cairn_cluster::key::Kind;
+use cairn_model::versions::Outcome;
+use cairn_store::Key;
+
+use super::erase;
+use crate::cluster::oracle::{Line, Request, Sight};
+use crate::cluster::{Client, World, until_nothing};
+
+/// So many versions of each name are deleted from the top, with a get after each.
+const MOST_UNCOVERED: usize = 3;
+
+impl World {
+    /// The bucket of `key` has been removed.
+    pub(super) fn note_that_no_version_is_left(&self, key: &Key) {
+        if self.layout.has_versions && Kind::Object.is_kind_of(key) {
+            let line = Line::new(self.history.tick());
+            line.describe(Some(Request::Read(Sight::Nothing)));
+            line.answer(Outcome::Done(self.history.tick()));
+            self.stacks.enter(key.clone(), line);
+        }
+    }
+
+    /// The versions that members have. Some are of failed puts, and no client knows their ids.
+    pub(super) fn stored_versions(&self) -> BTreeSet<Key> {
+        let (map, mut keys) = (self.map(), BTreeSet::new());
+        for disk in map.disks().filter(|it| self.layout.has_versions && !it.is_lost()) {
+            let store = self.drive(disk).contents().in_use();
+            let values = store.entries.iter().filter(|it| it.1.object.is_some()).map(|it| it.0);
+            let is_wanted = |key: &&Key| {
+                (Kind::Version.is_kind_of(key) || Kind::Object.is_kind_of(key))
+                    && self.members_for(&map, key).iter().any(|it| it.id == disk.id)
+            };
+            keys.extend(values.filter(is_wanted).cloned());
+        }
+        keys
+    }
+
+    /// Lists each name's versions, and has the newest few become current in turn.
+    pub(super) async fn uncover_versions(self: &Rc<Self>) -> Result<(), crate::Violation> {
+        let is_name = |key: &Key| {
+            self.layout.has_versions
+                && Kind::Object.is_kind_of(key)
+                && !self.is_in_doubted_bucket(key)
+        };
+        for key in self.objects().into_iter().filter(is_name) {
+            until_nothing(async || {
+                let (client, name) = self.client_for(&key)?;
+                let error = uncover(&client, &name).await.err()?;
+                // Rot may come to light only now.
+                self.read_stored_versions().await;
+                Some(format!("the versions of {name} cannot be uncovered: {error}"))
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn read_stored_versions(self: &Rc<Self>) {
+        for key in self.stored_versions() {
+            if let Some((client, name)) = self.client_for(&key) {
+                self.read_or_give_up(&client, &key, self.address(&key, &name)).await;
+            }
+        }
+    }
+
+    /// No delete replaces a put that was never answered, so one may still turn up. It is read first,
+    /// so that the record shows whether it had any right to.
+    pub(super) async fn delete_late_versions(self: &Rc<Self>) {
+        for key in self.stored_versions() {
+            let Some((client, name)) = self.client_for(&key) else { continue };
+            let address = self.address(&key, &name);
+            if self.read_or_give_up(&client, &key, address).await.is_none() {
+                erase(&client, address).await.ok();
+            }
+        }
+    }
+}
+
+async fn uncover(client: &Client, name: &str) -> Result<(), Error> {
+    client.get(name).await?;
+    let versions = client.list_versions(name, 100).await?.remove(name).unwrap_or_default();
+    for version in versions.iter().take(MOST_UNCOVERED) {
+        client.delete_version(name, version.version_id).await?;
+        client.get(name).await?;
+    }
+    Ok(())
+}

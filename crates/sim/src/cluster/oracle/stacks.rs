@@ -1,0 +1,221 @@
+//! Invariant: in a bucket with versions, what clients are told of each name fits one stack of versions.
+//!
+//! Each version is also a register, which `history.rs` holds to the limits write by write. This check
+//! spans a name's registers, and leaves one out from the moment at which a limit applies to it.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cairn_cluster::key::{self, Parsed};
+use cairn_cluster::{ObjectInfo, Position, VersionId};
+use cairn_map::BucketId;
+use cairn_model::versions::{self as model, Content, Id, Mode, Outcome};
+use cairn_store::Key;
+use parking_lot::Mutex;
+
+use super::Excuse;
+use super::limits::{Limits, Write};
+use crate::Violation;
+use crate::cluster::machinery::{executor, trace};
+use crate::cluster::{Value, World};
+
+/// A version's position, which prints more briefly.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Rank(Position);
+
+impl std::fmt::Debug for Rank {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Position { epoch, counter, writer, step, nonce } = self.0;
+        write!(f, "{epoch}.{counter}.{}.{step}.{}", writer % 1000, nonce % 1000)
+    }
+}
+
+/// A request, as the model knows it.
+pub type Request = model::Action<Rank>;
+/// What an answer has shown.
+pub type Sight = model::Sight<Rank>;
+
+/// What the model calls `id`.
+pub fn model_id(id: VersionId) -> Id<Rank> {
+    match id {
+        VersionId::Null => Id::Null,
+        VersionId::Own(position) => Id::Own(Rank(position)),
+    }
+}
+
+fn version_id(id: Id<Rank>) -> VersionId {
+    match id {
+        Id::Null => VersionId::Null,
+        Id::Own(Rank(position)) => VersionId::Own(position),
+    }
+}
+
+/// What the model calls the version that `info` describes.
+pub fn model_version(info: &ObjectInfo) -> model::Version<Rank> {
+    let object = Content::Object(Value::of(info).id.0);
+    let content = if info.is_marker() { Content::Marker } else { object };
+    model::Version { id: model_id(info.version_id), content }
+}
+
+/// One request in the record. If it is never answered, its outcome stays unknown.
+#[derive(Clone)]
+pub struct Line {
+    start: u64,
+    /// With no request, it has shown nothing and can have had no effect.
+    state: Arc<Mutex<(Option<Request>, Outcome)>>,
+}
+
+impl Line {
+    /// One that is in no record.
+    pub fn new(start: u64) -> Self {
+        Self { start, state: Arc::new((None, Outcome::Unknown).into()) }
+    }
+
+    /// Says what the request is, as far as that is known by now.
+    pub fn describe(&self, request: Option<Request>) {
+        self.state.lock().0 = request;
+    }
+
+    /// What was last said.
+    pub fn request(&self) -> Option<Request> {
+        self.state.lock().0.clone()
+    }
+
+    /// The request is answered.
+    pub fn answer(&self, outcome: Outcome) {
+        self.state.lock().1 = outcome;
+        tracing::info!("answered {:?}", self.operation());
+    }
+
+    fn operation(&self) -> Option<model::Operation<Rank>> {
+        let outcome = self.state.lock().1;
+        Some(model::Operation { start: self.start, outcome, action: self.request()? })
+    }
+}
+
+/// The record of a run with versions.
+#[derive(Default)]
+pub struct Stacks {
+    /// By the key of each name's null version.
+    names: RefCell<BTreeMap<Key, Vec<Line>>>,
+    modes: RefCell<Vec<(BucketId, Line)>>,
+}
+
+/// From which tick, and why, nothing is promised of each version that has been looked into.
+type Lapses = BTreeMap<Id<Rank>, Option<(u64, Excuse)>>;
+
+impl Stacks {
+    /// Enters a request about the name whose null version is at `null`.
+    pub fn enter(&self, null: Key, line: Line) {
+        self.names.borrow_mut().entry(null).or_default().push(line);
+    }
+
+    /// Enters a change of a bucket's mode.
+    pub fn enter_mode(&self, bucket: BucketId, line: Line) {
+        self.modes.borrow_mut().push((bucket, line));
+    }
+
+    /// The ids that answers about a name have had, oldest first, but for those known to be deleted.
+    pub fn known_ids(&self, null: &Key) -> Vec<VersionId> {
+        let operations = self.history(null).operations;
+        let mut ids =
+            BTreeSet::from_iter(operations.iter().flat_map(|it| it.versions()).map(|it| it.id));
+        for operation in operations {
+            if let (Request::Remove(id, _), Outcome::Done(_)) =
+                (operation.action, operation.outcome)
+            {
+                ids.remove(&id);
+            }
+        }
+        ids.into_iter().map(version_id).collect()
+    }
+
+    fn history(&self, null: &Key) -> model::History<Rank> {
+        let (names, modes) = (self.names.borrow(), self.modes.borrow());
+        let bucket = Parsed::of(null).map(|it| it.bucket);
+        let modes = modes.iter().filter(|it| Some(it.0) == bucket).map(|it| &it.1);
+        let lines = names.get(null).into_iter().flatten().chain(modes);
+        model::History::new(Mode::Unversioned, lines.filter_map(Line::operation).collect())
+    }
+
+    /// Checks each name against the reference model.
+    pub fn check(&self, world: &World) -> Result<(), Violation> {
+        self.names.borrow().keys().try_for_each(|null| {
+            trace::count("names with versions checked");
+            let mut history = self.history(null);
+            if history.holds() {
+                return Ok(());
+            }
+            history.unnamed_markers = &markers_on_drives(world, null) - &history.markers();
+            check_within_limits(world, null, &history)
+                .map_err(|violation| Violation(format!("the name {null:?} is {violation}")))
+        })
+    }
+}
+
+/// Every marker of a name that a drive has ever flushed. A listing or a condition may have met one
+/// and not named it.
+fn markers_on_drives(world: &World, null: &Key) -> BTreeSet<Rank> {
+    let mut markers = BTreeSet::new();
+    for state in world.drives().flat_map(|(_, drive)| drive.past()) {
+        for (key, stat) in &state.in_use().entries {
+            if let VersionId::Own(position) = key::version_id(key)
+                && ObjectInfo::of(stat).is_some_and(|it| it.is_marker())
+                && key::null_of(key) == null
+            {
+                markers.insert(Rank(position));
+            }
+        }
+    }
+    markers
+}
+
+/// It is dear to look into a version's past, so only those are looked into that a violation names.
+fn check_within_limits(
+    world: &World,
+    null: &Key,
+    history: &model::History<Rank>,
+) -> Result<(), model::Violation<Rank>> {
+    let mut lapses = Lapses::new();
+    while let Err(violation) = check_between_lapses(history, &lapses) {
+        let mut new = violation.ids.iter().rev().filter(|id| !lapses.contains_key(id));
+        let Some(&id) = new.next() else { return Err(violation) };
+        let lapse = first_lapse(world, &key::register(null, version_id(id)));
+        tracing::info!("{id:?} has lapsed: {lapse:?}");
+        lapse.iter().filter(|it| it.0 <= violation.at).for_each(|it| it.1.invoke());
+        lapses.insert(id, lapse);
+    }
+    Ok(())
+}
+
+/// Checks the history as it stood just before each lapse, and at the end. So no answer is excused
+/// by what came after it.
+fn check_between_lapses(
+    history: &model::History<Rank>,
+    lapses: &Lapses,
+) -> Result<(), model::Violation<Rank>> {
+    let moments = lapses.values().flatten().map(|it| it.0).chain([u64::MAX]);
+    BTreeSet::from_iter(moments).into_iter().try_for_each(|now| {
+        let lapsed = lapses.iter().filter(|(_, lapse)| lapse.is_some_and(|it| it.0 < now));
+        model::History { ignored: lapsed.map(|it| *it.0).collect(), ..history.before(now) }.check()
+    })
+}
+
+/// When a limit first applied to a write of `register` that an answer has named, or may have rested
+/// on. A get of the name does not say which tombstones it has passed.
+fn first_lapse(world: &World, register: &Key) -> Option<(u64, Excuse)> {
+    let (limits, now) = (Limits::of(world, register), executor::now());
+    let copies = limits.copies.with_twins(register);
+    let versions = BTreeSet::from_iter(copies.entries(now).map(|it| it.version));
+    let on_two = versions.into_iter().filter_map(|version| {
+        Some(Write {
+            version,
+            began: copies.first_flush(version)?,
+            told: copies.second_flush(version)?,
+        })
+    });
+    let writes = world.history.writes_told(register, &limits).into_iter().chain(on_two);
+    let (at, excuse) = writes.filter_map(|write| limits.lapse(write)).min()?;
+    Some((at.as_micros() as u64, excuse))
+}
