@@ -34,12 +34,12 @@ pub(crate) enum Skip {
 pub(crate) struct Top {
     /// Which register that is on this disk.
     pub id: VersionId,
-    answer: Answer,
+    answer: TopReply,
 }
 
 /// The replies that a read can have. A `Reply` in its place could be nested without end.
 #[derive(Debug, Serialize, Deserialize)]
-enum Answer {
+enum TopReply {
     Stat(Option<Stat>),
     Opened(Option<Stat>, Option<Contents>),
     Occupied(Stat, Duration),
@@ -48,9 +48,9 @@ enum Answer {
 impl Top {
     pub fn new(id: VersionId, reply: Reply) -> Result<Self, Refusal> {
         let answer = match reply {
-            Reply::Stat(stat) => Answer::Stat(stat),
-            Reply::Opened(stat, contents) => Answer::Opened(stat, contents),
-            Reply::Occupied(stat, wait) => Answer::Occupied(stat, wait),
+            Reply::Stat(stat) => TopReply::Stat(stat),
+            Reply::Opened(stat, contents) => TopReply::Opened(stat, contents),
+            Reply::Occupied(stat, wait) => TopReply::Occupied(stat, wait),
             _ => return Err(Refusal::Unreachable),
         };
         Ok(Self { id, answer })
@@ -58,21 +58,21 @@ impl Top {
 
     pub fn stat(&self) -> Option<Stat> {
         match self.answer {
-            Answer::Stat(stat) | Answer::Opened(stat, _) => stat,
-            Answer::Occupied(stat, _) => Some(stat),
+            TopReply::Stat(stat) | TopReply::Opened(stat, _) => stat,
+            TopReply::Occupied(stat, _) => Some(stat),
         }
     }
 
     pub(super) fn contents(&mut self) -> Option<&mut Contents> {
-        let Answer::Opened(_, contents) = &mut self.answer else { return None };
+        let TopReply::Opened(_, contents) = &mut self.answer else { return None };
         contents.as_mut()
     }
 
     pub fn into_reply(self) -> Reply {
         match self.answer {
-            Answer::Stat(stat) => Reply::Stat(stat),
-            Answer::Opened(stat, contents) => Reply::Opened(stat, contents),
-            Answer::Occupied(stat, wait) => Reply::Occupied(stat, wait),
+            TopReply::Stat(stat) => Reply::Stat(stat),
+            TopReply::Opened(stat, contents) => Reply::Opened(stat, contents),
+            TopReply::Occupied(stat, wait) => Reply::Occupied(stat, wait),
         }
     }
 }
