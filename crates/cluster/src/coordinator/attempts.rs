@@ -31,6 +31,9 @@ impl<'a> Attempts<'a> {
     }
 
     /// Where the next attempt goes.
+    ///
+    /// This is the coordinator's gate before a write or a read. It waits until the bucket is ratified,
+    /// so that no restored registry can lack it.
     pub async fn route(&mut self, key: &[u8], access: Access) -> Result<Route, Error> {
         let bucket = key::bucket_of(key).ok_or(Error::NoSuchBucket)?;
         let mut confirmed = None;

@@ -1,5 +1,7 @@
 //! The guards against a registry, a machine or a disk that is restored from a backup.
 //!
+//! Gets and puts meet them only at the [gate], and can be read without the rest.
+//!
 //! A restored registry can give the map a second history. So each node durably [vows](vows) to keep
 //! to its own, and a change of shape is acted on only once the vows of most nodes have
 //! [ratified](ratify) it. Each node also [archives](archive) the map, so that the registry can be
@@ -22,6 +24,7 @@ mod confirm;
 mod disk_vow;
 mod floor_notes;
 mod flush_notes;
+mod gate;
 pub(crate) mod known_nodes;
 mod monitor;
 mod ratifier;
@@ -42,6 +45,7 @@ pub(crate) use self::catalog::Catalog;
 pub(crate) use self::disk_vow::DiskVow;
 pub(crate) use self::floor_notes::FloorNotes;
 use self::flush_notes::FlushNotes;
+pub(crate) use self::gate::Gate;
 use self::monitor::MonitoredArchive;
 pub(crate) use self::ratifier::NO_MAJORITY;
 pub use self::rebuild::found;

@@ -49,7 +49,7 @@ impl Handler<'_> {
             self.admit(&key, |_| store.link_when_full(header, parts)).await?
         };
         written.await?;
-        self.replica.note_writes_of(&key).await?;
+        self.replica.gate.before_ack(&key).await?;
         Ok(Reply::Done)
     }
 }

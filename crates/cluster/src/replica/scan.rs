@@ -39,7 +39,7 @@ impl Handler<'_> {
             page.next =
                 found.next.map(|next| next.max(wanted)).filter(|next| *next < scan.range.end);
         }
-        self.replica.note_flushes(store.flush_count()).await?;
+        self.replica.gate.before_showing(store.flush_count()).await?;
         let map = self.node.peek_map();
         page.finished_at = map.landmark(map.epoch());
         map.has_passed(self.target.basis).then_some(Reply::Page(page)).ok_or(Refusal::Unreachable)

@@ -112,7 +112,7 @@ impl ServingDisk {
         for key in keys {
             tracing::trace!(path = "round-lookup");
             stats.push(self.replica.store.stat(key.clone()).await?);
-            self.replica.note_writes_of(key).await?;
+            self.replica.gate.before_showing(self.replica.store.flush_count_of(key)).await?;
         }
         yield_now().await;
         Ok(stats)
