@@ -4,6 +4,7 @@
 //! only word on its key. So each disk notes the last rise of a floor before it drops a tombstone,
 //! and a rebuilt map keeps the span of epochs in which it knows of no rise.
 
+use crate::format::Format;
 use crate::rebuilt::EARLIER_EPOCH_MARGIN;
 use crate::{Epoch, Map, PartitionId, Refusal};
 
@@ -37,7 +38,11 @@ impl Map {
             return Err(Refusal::AlreadySo);
         }
         // The doubt answers for every floor so far, so it is not cast again once it is accepted.
-        self.without_floors.clear();
+        // Where each span began still shows which floors were kept.
+        match self.has_rules_of(Format::V10) {
+            true => self.without_floors.iter_mut().for_each(|span| span.end = span.start),
+            false => self.without_floors.clear(),
+        }
         self.floor_rose_at = self.epoch;
         self.doubt_every_partition();
         Ok(())
@@ -64,6 +69,8 @@ mod tests {
         map.floor_rose_at = map.epoch;
         assert_eq!(kept(&map.rebuilt(map.epoch)), [true, true, false]);
         map.recall_floor(Epoch(51)).expect("it lacks that");
-        assert_eq!(kept(&map.rebuilt(map.epoch)), [false; 3]);
+        assert!(!map.lacks_floor(Epoch(51)));
+        assert_eq!(kept(&map), [true, true, false]);
+        assert_eq!(kept(&map.rebuilt(map.epoch)), [true, true, false]);
     }
 }

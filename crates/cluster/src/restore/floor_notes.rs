@@ -92,9 +92,13 @@ impl Table {
     /// The floor of `piece`, if it is from before the last rebuild and `map` lacks it.
     fn forgotten(&self, map: &Map, piece: PartitionId) -> Option<Epoch> {
         let (id, noted) = (whole_of(map, piece), self.floor(piece));
-        let is_lacked = map.partition(id)?.floor < noted || map.has_floor_leapt_over(id, noted);
-        (is_lacked && noted < map.rebuilt_at()).then_some(noted)
+        has_forgotten(map, id, noted).then_some(noted)
     }
+}
+
+fn has_forgotten(map: &Map, id: PartitionId, floor: Epoch) -> bool {
+    let is_lower = map.partition(id).is_some_and(|it| it.floor < floor);
+    (is_lower || map.has_floor_leapt_over(id, floor)) && floor < map.rebuilt_at()
 }
 
 /// The notes on one disk.
@@ -144,6 +148,9 @@ impl FloorNotes {
 
     /// What stands in for the notes of a `disk` that an earlier release ran last: its last rise, if a
     /// rebuild may have cost `map` that, wherever it has a key or a seat.
+    ///
+    /// It may also have joined a partition unseen, and dropped every key of that. So the same goes for
+    /// each that is in doubt, as all are from when the rise is recalled until an operator accepts them.
     pub async fn presume(&self, map: &Map, disk: DiskId) -> Result<Floors, Error> {
         let rose_at = Catalog::new(self.node.clone(), self.store.clone()).noted_floor().await?;
         let since = rose_at..map.rebuilt_at();
@@ -157,6 +164,7 @@ impl FloorNotes {
             let all = BTreeSet::from_iter(map.partitions().map(|(id, _)| id));
             presumed = &all - &self.without_keys(map, all.clone()).await?;
             presumed.extend(map.disk(disk).into_iter().flat_map(|it| it.partitions.iter()));
+            presumed.extend(map.doubted().filter(|&id| has_forgotten(map, id, rose_at)));
         }
         let floors = presumed.iter().map(|&id| (id, rose_at)).collect();
         Ok(Floors { partition_count: map.partition_count(), floors, presumed })

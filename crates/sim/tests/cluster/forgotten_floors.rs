@@ -516,11 +516,57 @@ fn an_upgrade_after_an_ordinary_rebuild_disputes_nothing_that_a_disk_is_copying(
 
 /// Nothing shows that those disks were ever in the partition.
 #[test]
-#[should_panic(expected = "the deleted value is back")]
-fn known_issue_a_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_key() {
+fn no_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_key() {
+    for are_known in [true, false] {
+        holds(async move |stage| {
+            delete_without_the_members(&stage, are_known).await?;
+            expect_disputed(&stage, KEY).await?;
+            stage.client(WRITER).delete(KEY).await.expect("all are well");
+            assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+            let query = ListQuery { limit: 10, ..ListQuery::default() };
+            assert_eq!(stage.client(READER).list(query).await.map(|it| it.entries.len()), Ok(0));
+            until_served(&stage, KEY, put(&stage, KEY).await?).await
+        });
+    }
+}
+
+/// After the folders that this gives, D joins, drops a tombstone and leaves. Without its notes, it looks
+/// like a member that has dropped the tombstone of [`KEPT`] too.
+async fn delete_while_d_is_a_member(stage: &Stage) -> Result<Vec<Files>, Violation> {
+    let folders = folders(stage).await;
+    drain(stage, &[A]).await?;
+    delete_without_trace(stage).await?;
+    stage.order(Operation::Undrain(vec![stage.disk(A).id])).await?;
+    drain(stage, &[D]).await.map(|()| folders)
+}
+
+#[test]
+fn a_live_object_that_such_a_disk_lacks_is_disputed_and_can_be_put_again() {
     holds(async |stage| {
-        delete_without_the_members(&stage, true).await?;
-        expect_disputed(&stage, KEY).await
+        let kept = prepare(&stage, 1).await?;
+        let folders = delete_while_d_is_a_member(&stage).await?;
+        erase_floor_notes(&stage, &[A, B, C, D]).await;
+        rebuild_from(&stage, &folders).await?;
+        accept(&stage).await?;
+        expect_disputed(&stage, KEPT).await?;
+        assert_eq!(stage.client(READER).get_salvaged(KEPT).await, Ok(Some(kept)));
+        until_served(&stage, KEPT, put(&stage, KEPT).await?).await
+    });
+}
+
+#[test]
+fn such_a_disk_disputes_nothing_if_it_is_upgraded_after_the_acceptance() {
+    holds(async |stage| {
+        let kept = prepare(&stage, 1).await?;
+        rebuild_from(&stage, &delete_while_d_is_a_member(&stage).await?).await?;
+        accept(&stage).await?;
+        let no_floor = [A, B, C].map(|node| stage.hold_change(node, "FinishRound"));
+        upgrade(&stage, &[D]).await?;
+        sleep(stage.layout.upkeep.seal_every * 2).await;
+        drop(no_floor);
+        stage.until_whole().await?;
+        assert_eq!(stage.client(READER).get(KEPT).await, Ok(Some(kept)));
+        Ok(())
     });
 }
 
