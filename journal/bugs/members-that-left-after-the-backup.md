@@ -74,4 +74,4 @@ The key could as well have been deleted, so it is now neither erased nor served:
 
 To accept the survivors while the true members are away gives up their keys. That is the second of the [limits](../../docs/promises.md#limits).
 
-A member with no note can still be recalled though it never left, by a disk with a value that was deleted after the copy. That is the [known issue of a floor that nobody noted](accepting-after-a-forgotten-floor.md#what-is-left).
+A member with no note can still be recalled though it never left, by a disk with a value that was deleted after the copy. That is the [case of a floor that nobody noted](accepting-after-a-forgotten-floor.md#no-disk-has-a-note).
