@@ -31,8 +31,13 @@ pub struct TargetArgs {
     #[arg(long, env = "AWS_REGION", default_value = "us-east-1")]
     region: String,
     /// The bucket, which is created if it is missing. Other keys in it are left alone
-    #[arg(long, default_value = "bench")]
+    #[arg(long, default_value = "bench", default_value_if("versioned", "true", "bench-versioned"))]
     bucket: String,
+    // Off by default, as deletes then free no space until the run ends. Give it to measure or check
+    // versioning. It has no gain. See `journal/versioning-through-s3.md`.
+    /// Create the bucket with versioning enabled, and call it bench-versioned by default
+    #[arg(long)]
+    versioned: bool,
 }
 
 impl TargetArgs {
@@ -42,7 +47,8 @@ impl TargetArgs {
 
     pub(crate) fn resolve(&self) -> Result<Target> {
         if self.endpoint.is_empty() {
-            return Target::from_cluster_file(&self.cluster, &self.bucket)?.only(&self.nodes);
+            let target = Target::from_cluster_file(&self.cluster, &self.bucket)?;
+            return Target { is_versioned: self.versioned, ..target }.only(&self.nodes);
         }
         let (Some(access_key), Some(secret_key)) = (&self.access_key, &self.secret_key) else {
             bail!("--endpoint needs a key: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
@@ -59,6 +65,7 @@ impl TargetArgs {
                 .map(|url| Node::parse(url, url, None))
                 .collect::<Result<_>>()?,
             bucket: self.bucket.clone(),
+            is_versioned: self.versioned,
             disks: None,
             pid_files: Vec::new(),
         })
@@ -71,6 +78,8 @@ pub struct Target {
     pub(crate) credentials: Credentials,
     pub(crate) nodes: Vec<Node>,
     pub(crate) bucket: String,
+    /// Whether the bucket must have versioning enabled.
+    pub(crate) is_versioned: bool,
     /// Of the whole cluster, whichever nodes get the requests. So are the `pid_files`.
     pub(crate) disks: Option<usize>,
     pub(crate) pid_files: Vec<PathBuf>,
@@ -132,6 +141,7 @@ impl Target {
             credentials: file.credentials,
             nodes: nodes.collect::<Result<_>>()?,
             bucket: bucket.to_owned(),
+            is_versioned: false,
             disks: Some(file.nodes.iter().map(|node| node.disks.len()).sum()).filter(|&n| n > 0),
             pid_files: pid_files.chain(file.other_pid_files).collect(),
         })

@@ -54,6 +54,7 @@ pub struct Head {
     pub content_range: Option<String>,
     /// Kept only where it is wanted, to spare the others an allocation.
     pub etag: Option<String>,
+    pub version_id: Option<String>,
 }
 
 /// Where in a response the connection is.
@@ -152,6 +153,8 @@ impl Connection {
                 head.content_range = Some(text().into_owned());
             } else if keep_etag && is("etag") {
                 head.etag = Some(text().into_owned());
+            } else if is("x-amz-version-id") {
+                head.version_id = Some(text().into_owned());
             } else if is("transfer-encoding") {
                 chunked = true;
             } else if is("connection") {

@@ -6,11 +6,13 @@ mod failure;
 mod http;
 mod read;
 mod sign;
+mod versions;
 mod write;
 
 use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use sha2::{Digest, Sha256};
@@ -18,6 +20,7 @@ use time::OffsetDateTime;
 
 pub use failure::{Cause, Failure, outcome};
 pub use read::Seen;
+pub use versions::Listed;
 pub use write::Upload;
 
 use crate::object::Namespace;
@@ -37,6 +40,8 @@ pub struct Setup {
     pub timeout: Duration,
     /// Whether signatures cover the bodies of puts.
     pub sign_payloads: bool,
+    /// Whether any answer has named a version.
+    pub has_versions: AtomicBool,
 }
 
 /// Sends one request at a time to one node.
@@ -51,12 +56,15 @@ pub struct Client {
     /// Whether it notes `etag`, which costs each read an allocation.
     keeps_etags: bool,
     etag: Option<String>,
+    version_id: Option<String>,
 }
 
 struct Request<'a> {
     method: &'static str,
     /// `None` for the bucket itself.
     key: Option<u64>,
+    /// In place of `key`, a name that a listing gave.
+    name: Option<&'a str>,
     query: &'a str,
     range: Option<Range<u64>>,
     payload: Payload<'a>,
@@ -64,7 +72,7 @@ struct Request<'a> {
 
 impl Request<'_> {
     fn new(method: &'static str, key: Option<u64>) -> Self {
-        Self { method, key, query: "", range: None, payload: Payload::NONE }
+        Self { method, key, name: None, query: "", range: None, payload: Payload::NONE }
     }
 }
 
@@ -81,6 +89,7 @@ impl Client {
             head: Vec::new(),
             keeps_etags: false,
             etag: None,
+            version_id: None,
         }
     }
 
@@ -94,6 +103,11 @@ impl Client {
         let marks = ["\"", "&quot;", "&#34;"];
         let etag = self.etag.as_deref()?;
         Some(marks.iter().fold(etag, |it, mark| it.trim_start_matches(mark).trim_end_matches(mark)))
+    }
+
+    /// The version that the last answer named.
+    pub fn version_id(&self) -> Option<&str> {
+        self.version_id.as_deref()
     }
 
     pub fn node(&self) -> usize {
@@ -127,8 +141,12 @@ impl Client {
         };
         let fail = |cause| Failure { cause, sent };
         let keep_etag = self.keeps_etags || request.method == "PUT" && !request.query.is_empty();
-        let head = connection.receive(request.method, keep_etag).await.map_err(fail)?;
+        let mut head = connection.receive(request.method, keep_etag).await.map_err(fail)?;
         self.etag.clone_from(&head.etag);
+        self.version_id = head.version_id.take();
+        if self.version_id.is_some() && !self.setup.has_versions.load(Relaxed) {
+            self.setup.has_versions.store(true, Relaxed);
+        }
         if !(200..300).contains(&head.status) {
             let body = connection.collect().await.unwrap_or_default();
             return Err(fail(refusal(head.status, &String::from_utf8_lossy(&body))));
@@ -150,6 +168,8 @@ impl Client {
         if let Some(key) = request.key {
             self.path.push('/');
             namespace.write_name(key, &mut self.path);
+        } else if let Some(name) = request.name {
+            self.path.extend(["/", name]);
         }
         let hash;
         let payload_hash = match &request.payload {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use super::sign::escape;
+use super::versions::version_query;
 use super::{Cause, Client, Failure, Request, element};
 use crate::object::Value;
 
@@ -22,9 +23,17 @@ pub enum Seen {
 impl Client {
     /// Reads a whole object, and notes when its first byte came.
     pub async fn get(&mut self, key: u64) -> Result<(Seen, Instant), Failure> {
+        self.get_with(key, "").await
+    }
+
+    pub async fn get_version(&mut self, key: u64, id: &str) -> Result<Seen, Failure> {
+        Ok(self.get_with(key, &version_query(id)).await?.0)
+    }
+
+    async fn get_with(&mut self, key: u64, query: &str) -> Result<(Seen, Instant), Failure> {
         let setup = Arc::clone(&self.setup);
-        let Some((_, connection)) = found(self.exchange(Request::new("GET", Some(key))).await)?
-        else {
+        let request = Request { query, ..Request::new("GET", Some(key)) };
+        let Some((_, connection)) = found(self.exchange(request).await)? else {
             return Ok((Seen::Absent, Instant::now()));
         };
         let (mut first_byte, mut first_word, mut offset) = (None, [0; 8], 0);
@@ -117,7 +126,7 @@ impl Client {
 fn found<T>(answer: Result<T, Failure>) -> Result<Option<T>, Failure> {
     match answer {
         Err(Failure { cause: Cause::Status { status: 404, code }, .. })
-            if code == "NoSuchKey" || code.is_empty() =>
+            if matches!(&*code, "NoSuchKey" | "NoSuchVersion" | "") =>
         {
             Ok(None)
         }

@@ -142,7 +142,7 @@ impl Driver {
     ) -> Result<()> {
         let on_thread = |thread: usize| {
             let seed = scramble(self.seed) ^ scramble(phase << 32 | thread as u64);
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            let runtime = super::runtime()?;
             let tasks = LocalSet::new();
             tasks
                 .block_on(&runtime, work(thread, Rc::new(Worker::new(&self.run, seed, window))))?;

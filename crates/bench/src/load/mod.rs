@@ -13,6 +13,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -173,12 +174,17 @@ fn run(args: &BenchArgs) -> Result<Report> {
         if let left @ 1.. = run.strays.lock().len() {
             eprintln!("Up to {left} objects are left under {}.", run.setup.namespace.prefix());
         }
+        runtime()?.block_on(run.setup.delete_versions());
     }
     run.recorder.as_ref().map(Recorder::flush).transpose()?;
+    let mut workload = args.workload.describe();
+    if run.setup.has_versions.load(Relaxed) {
+        workload += ", in a versioned bucket";
+    }
     let setting = Setting {
         workload: match args.burst {
-            Some(burst) => format!("{}, ending in a burst of {burst}/s", args.workload.describe()),
-            None => args.workload.describe(),
+            Some(burst) => format!("{workload}, ending in a burst of {burst}/s"),
+            None => workload,
         },
         objects: args.workload.objects,
         pace: match args.rate {
@@ -193,6 +199,10 @@ fn run(args: &BenchArgs) -> Result<Report> {
     Ok(Report { setting, server_core_seconds, load_core_seconds, measurements })
 }
 
+fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}
+
 fn prepare(args: &BenchArgs) -> Result<Driver> {
     let seed = args.seed.unwrap_or_else(rand::random);
     let setup = Arc::new(Setup {
@@ -200,8 +210,9 @@ fn prepare(args: &BenchArgs) -> Result<Driver> {
         namespace: Namespace::new("cairn-bench", seed),
         timeout: args.timeout,
         sign_payloads: args.sign_payloads,
+        has_versions: false.into(),
     });
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = runtime()?;
     for node in 0..setup.target.nodes.len() {
         runtime.block_on(Client::new(&setup, node).ensure_bucket())?;
     }

@@ -29,6 +29,12 @@ pub enum Probe {
     Multipart,
     /// A delete.
     Delete,
+    /// A get of a version by its id.
+    GetVersion,
+    /// A listing of a key's versions.
+    ListVersions,
+    /// A delete of a version that is not current.
+    DeleteVersion,
 }
 
 /// A time in which no request of one kind succeeded at one node.

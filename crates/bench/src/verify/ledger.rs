@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use super::versions::Versions;
 use crate::history::{self, Action, Operation, Outcome, Violation};
 use crate::object::Value;
 
@@ -13,6 +14,7 @@ pub struct Ledger {
     operations: Vec<Operation>,
     /// Those of the values, by generation.
     pub etags: BTreeMap<u32, String>,
+    pub versions: Versions,
     /// Once a key has failed the check it would go on failing it, with nothing new to say.
     violated: bool,
 }

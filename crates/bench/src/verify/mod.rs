@@ -5,6 +5,7 @@ mod ledger;
 mod metrics;
 mod prober;
 mod verifier;
+mod versions;
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;

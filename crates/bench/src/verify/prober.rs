@@ -20,7 +20,7 @@ const OPERATIONS_PER_KEY: usize = 200;
 const PART_BYTES: u64 = 5 * MIB;
 
 pub struct Key {
-    id: u64,
+    pub id: u64,
     ledger: Mutex<Ledger>,
 }
 
@@ -82,6 +82,9 @@ impl Prober {
             }
             Probe::Put | Probe::Multipart | Probe::Delete => {
                 self.write(client, key, probe, self.sizes.draw(random)).await
+            }
+            Probe::GetVersion | Probe::ListVersions | Probe::DeleteVersion => {
+                self.probe_versions(client, key, probe, random).await
             }
         };
         let violation = key.ledger.lock().check();
@@ -184,7 +187,45 @@ impl Prober {
         };
         let write = key.ledger.lock().end_write(pending, self.now(), outcome(&result));
         self.record(&write);
+        if let Some(id) = client.version_id().filter(|_| result.is_ok()) {
+            let value = (probe != Probe::Delete).then_some(value);
+            let added = key.ledger.lock().versions.add(id, value, write.start..write.end);
+            added.unwrap_or_else(|what| self.report(client, key, probe, what));
+        }
         result
+    }
+
+    /// Lists the key's versions if none of them suits `probe`.
+    async fn probe_versions(
+        &self,
+        client: &mut Client,
+        key: &Key,
+        probe: Probe,
+        random: &mut impl Rng,
+    ) -> Result<(), Failure> {
+        let (name, start) = (self.setup.namespace.name(key.id), self.now());
+        let id = match probe {
+            Probe::GetVersion => key.ledger.lock().versions.choose_to_read(random),
+            Probe::DeleteVersion => key.ledger.lock().versions.begin_delete(start, random),
+            _ => None,
+        };
+        let verdict = match id {
+            Some(id) if probe == Probe::GetVersion => {
+                let seen = client.get_version(key.id, &id).await?;
+                key.ledger.lock().versions.check_get(&id, seen, &(start..self.now()))
+            }
+            Some(id) => {
+                client.delete_version(&name, &id).await?;
+                key.ledger.lock().versions.end_delete(&id, self.now());
+                Ok(())
+            }
+            None => {
+                let listed = client.list_versions(&name).await?;
+                key.ledger.lock().versions.check_listing(&listed, &(start..self.now()))
+            }
+        };
+        verdict.unwrap_or_else(|what| self.report(client, key, probe, what));
+        Ok(())
     }
 
     fn now(&self) -> u64 {
@@ -210,6 +251,10 @@ impl Prober {
 impl Key {
     fn new(id: u64) -> Arc<Self> {
         Arc::new(Self { id, ledger: Mutex::default() })
+    }
+
+    pub fn has_versions(&self) -> bool {
+        !self.ledger.lock().versions.is_empty()
     }
 
     pub fn was_put(&self) -> bool {

@@ -30,6 +30,9 @@ const MIX: [(Probe, u32); 7] = [
     (Probe::Multipart, 3),
     (Probe::Delete, 8),
 ];
+/// For a quarter of the requests about a key whose writes were given version ids.
+const VERSIONS_MIX: [(Probe, u32); 3] =
+    [(Probe::GetVersion, 5), (Probe::ListVersions, 1), (Probe::DeleteVersion, 4)];
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(50);
 const SWEEP_CLIENTS: usize = 32;
 const THREADS: usize = 4;
@@ -74,8 +77,13 @@ impl Verifier {
             .build()?;
         let nodes = target.nodes.len();
         let namespace = Namespace::new("cairn-verify", plan.seed);
-        let setup =
-            Arc::new(Setup { target, namespace, timeout: plan.timeout, sign_payloads: false });
+        let setup = Arc::new(Setup {
+            target,
+            namespace,
+            timeout: plan.timeout,
+            sign_payloads: false,
+            has_versions: false.into(),
+        });
         let ensure =
             (0..nodes).map(|node| runtime.block_on(Client::new(&setup, node).ensure_bucket()));
         ensure.reduce(Result::or).transpose()?;
@@ -152,7 +160,9 @@ impl Verifier {
         keys.extend((0..self.prober.key_count()).map(|place| self.prober.key(place)));
         keys.retain(|key| key.was_put());
         let nodes = 0..self.prober.setup.target.nodes.len();
-        nodes.fold(keys, |keys, node| self.sweep_keys(node, Probe::Delete, keys)).len()
+        let left = nodes.fold(keys, |keys, node| self.sweep_keys(node, Probe::Delete, keys));
+        self.runtime.block_on(self.prober.setup.delete_versions());
+        left.len()
     }
 
     pub(super) fn runtime(&self) -> &Runtime {
@@ -198,10 +208,13 @@ impl Visitor {
         let hot = *hot_keys > 0 && (*hot_keys == prober.key_count() || random.random());
         let place =
             random.random_range(if hot { 0..*hot_keys } else { *hot_keys..prober.key_count() });
-        let (probe, _) =
-            *MIX.choose_weighted(random, |(_, share)| *share).expect("the mix has shares");
         prober.retire_if_worn(place);
-        prober.probe(client, &prober.key(place), probe, random).await
+        let key = prober.key(place);
+        let is_about_versions = key.has_versions() && random.random_ratio(1, 4);
+        let mix = if is_about_versions { &VERSIONS_MIX[..] } else { &MIX };
+        let (probe, _) =
+            *mix.choose_weighted(random, |(_, share)| *share).expect("the mix has shares");
+        prober.probe(client, &key, probe, random).await
     }
 
     async fn bury(&mut self, key: Arc<Key>) -> bool {
@@ -210,8 +223,14 @@ impl Visitor {
             self.prober.retired.lock().insert(0, key);
             return self.visit().await;
         }
-        let answered =
+        let mut answered =
             self.prober.probe(&mut self.client, &key, Probe::Delete, &mut self.random).await;
+        if answered && self.client.version_id().is_some() {
+            let name = self.prober.setup.namespace.name(key.id);
+            // A key without the right to do this would try for ever.
+            let deleted = self.client.delete_versions(&name).await;
+            answered = deleted.err().is_none_or(|failure| failure.code() == Some("AccessDenied"));
+        }
         if !answered {
             self.prober.retired.lock().push(key);
         }
