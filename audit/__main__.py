@@ -20,12 +20,14 @@ from pathlib import Path
 
 import doctored
 import history
+import versions_doctored
+import versions_judge
 from client import BUCKET, Client, wait_for_late_reads
-from judge import PROMISES, judge
 from rig import GaveUp, Rig
 from scenarios import SCENARIOS
+from versions_judge import PROMISES, judge
 
-for module in ("conditions", "failed_writes", "folders", "forks", "last_copies", "machines", "old_answers", "outages", "races", "shortages", "shortcuts", "thieves"):
+for module in ("conditions", "failed_writes", "folders", "forks", "last_copies", "machines", "old_answers", "outages", "races", "shortages", "shortcuts", "thieves", "versions"):
     importlib.import_module(module)  # It adds its scenarios.
 
 # Counters that show which rare paths a run reached. They restart with their node, so they are too low.
@@ -76,7 +78,7 @@ def play(arguments):
         "requests": Counter(f"{e.get('how', e['op'])} {e['outcome']}" for e in entries if e["op"] != "event"),
         "faults": Counter(e["what"] for e in entries if e["op"] == "event" and e["what"] != "expect"),
         "reached": +reached,
-        "forgeries": Counter(() if any(verdicts.broken.values()) else doctored.try_forgeries(entries)),
+        "forgeries": Counter(() if any(verdicts.broken.values()) else doctored.try_forgeries(versions_judge.of_registers(entries)) | versions_doctored.try_forgeries(entries)),
     }
     (folder / "summary.json").write_text(json.dumps(summary, indent=1))
 

@@ -152,6 +152,8 @@ class Client:
         self.recorder.event("late-read" if stirred else "hung-read", node=node, key=key)
 
     def record(self, op, node, key, start, answer, **details):
+        if version := answer.headers.get("x-amz-version-id"):
+            details.update(version=version, marker=answer.headers.get("x-amz-delete-marker") == "true")
         return self.recorder.add(op=op, node=node, key=key, start=start, end=now(), error=answer.error, answered=answer.complete, **details)
 
     def new_value(self, size, offset=None):
@@ -236,16 +238,16 @@ class Client:
         answer = self.call(node, "DELETE", key, headers=conditional(condition))
         return self.record("delete", node, key, start, answer, outcome=answer.outcome(), condition=condition)
 
-    def get(self, node, key, span=None, head=False, stale=False, dawdle_s=0, must=False, given_up=False):
+    def get(self, node, key, span=None, head=False, stale=False, dawdle_s=0, must=False, given_up=False, wanted=None):
         """`span` is the first and last byte wanted, and `dawdle_s` the pause after each MiB.
 
-        `given_up` says that an operator has given up the key's latest write.
+        `given_up` says that an operator has given up the key's latest write. `wanted` is the id of a version.
         """
         headers = {"range": "bytes=%d-%d" % span} if span else {}
         if stale:
             headers["x-cairn-read"] = "possibly-stale"
         start = now()
-        answer = self.call(node, "HEAD" if head else "GET", key, headers=headers, dawdle_s=dawdle_s)
+        answer = self.call(node, "HEAD" if head else "GET", key, wanted and {"versionId": wanted}, headers, dawdle_s=dawdle_s)
         details = {"outcome": "absent" if answer.status == 404 else "failed"}
         if answer.status in (200, 206):
             got = answer.headers
@@ -258,6 +260,8 @@ class Client:
                 "crc": zlib.crc32(answer.data),
                 "complete": answer.complete,
             }
+        if wanted:
+            details.update(wanted=wanted, **({"outcome": "absent"} if answer.status == 405 else {}))
         op = "head" if head else "get"
         return self.record(op, node, key, start, answer, span=span, stale=stale or given_up, must=must, **details)
 

@@ -108,8 +108,12 @@ fn lint() -> Result<()> {
     let ruff = Client::Ruff.programs()?.join("ruff");
     run(Command::new(ruff).args(["check", "--no-cache"]).current_dir(repository()))?;
     let mypy = Client::Mypy.programs()?.join("mypy");
-    let options = ["--strict", "--ignore-missing-imports", "--cache-dir=/dev/null", "tools"];
-    run(Command::new(mypy).args(options).current_dir(repository()))?;
+    let options = ["--strict", "--ignore-missing-imports", "--cache-dir=/dev/null"];
+    run(Command::new(&mypy).args(options).arg("tools").current_dir(repository()))?;
+    // The older files of the audit, which these import, have no annotations.
+    let typed =
+        ["--follow-imports=skip", "versions.py", "versions_doctored.py", "versions_judge.py"];
+    run(Command::new(mypy).args(options).args(typed).current_dir(repository().join("audit")))?;
     // In a folder of its own, so that it need not wait for another build.
     run(cargo()
         .args(["clippy", "--workspace", "--all-targets", "--target-dir"])
