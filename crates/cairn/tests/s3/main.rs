@@ -107,6 +107,21 @@ fn objects_can_be_tagged() {
 }
 
 #[test]
+fn a_versioned_bucket_keeps_every_version() {
+    run("versioning", &cluster(&[]));
+}
+
+#[test]
+fn a_key_that_may_write_can_destroy_no_history() {
+    run("version_rights.Rights", &cluster(&[]));
+}
+
+#[test]
+fn a_deleted_folder_is_brought_back_as_the_manual_says() {
+    run("undo.Undo", &cluster(&[]));
+}
+
+#[test]
 fn a_bucket_has_tags() {
     run("bucket_tags", &cluster(&[]));
 }

@@ -1,0 +1,52 @@
+"""The commands of docs/versioning.md, which bring back a folder that was deleted by mistake."""
+
+import os
+import shlex
+import sys
+import time
+from datetime import UTC, datetime
+from pathlib import Path
+
+from other_clients import ProgramTest
+from support import ENDPOINTS
+
+REPOSITORY = Path(__file__).parents[4]
+
+
+class Undo(ProgramTest):
+    def documented(self, word, when="", *more, **options):
+        """Runs the page's command that has this word."""
+        lines = (REPOSITORY / "docs/versioning.md").read_text().splitlines()
+        [line] = [line for line in lines if line.startswith("    ") and word in line]
+        places = {"aws": os.environ["CAIRN_AWS_CLI"], "python3": sys.executable, "2027-01-08T09:30:00Z": when}
+        places["tools/restore_folder.py"] = REPOSITORY / "tools/restore_folder.py"
+        command = [places.get(it, it) for it in shlex.split(line.replace("photos", self.bucket), comments=True)]
+        return self.call(*command, *more, AWS_ENDPOINT_URL=ENDPOINTS[0], **options)
+
+    def contents(self):
+        return {key: self.read(key) for key in self.keys()}
+
+    def test_a_folder_comes_back_as_it_was(self):
+        self.put("2024/from before", b"null version")
+        self.assertIn("not enabled", self.documented("restore_folder", "2020-01-01T00:00:00Z", status=1))
+        self.documented("put-bucket-versioning")
+        for key in "2024/a b+é%2F", "2024/deep/er", "2024/overwritten", "2024/unwanted", "2024/put again", "2025/other":
+            self.put(key, b"draft")
+            self.put(key, key.encode(), Metadata={"by": "ann"})
+        for number in range(600):
+            self.put(f"2024/many/{number}", b"%d" % number)
+        for key in "2024/unwanted", "2024/put again":
+            self.s3.delete_object(**self.at(key))
+        self.put("2024/put again", b"in the same second")
+        before, when = self.contents(), datetime.now(UTC).isoformat()
+        time.sleep(1.1)
+
+        spoiled = self.put("2024/overwritten", b"spoiled")["VersionId"]
+        self.put("2024/later", b"was not there")
+        self.documented("s3 rm")
+        self.assertIn("605 to restore", self.documented("restore_folder", when, "--dry-run"))
+        self.assertEqual(self.keys(), ["2025/other"])
+        self.assertIn("605 restored", self.documented("restore_folder", when))
+        self.assertEqual(self.contents(), before)
+        self.assertEqual(self.s3.head_object(**self.at("2024/overwritten"))["Metadata"], {"by": "ann"})
+        self.assertEqual(self.read("2024/overwritten", VersionId=spoiled), b"spoiled")
