@@ -1,8 +1,12 @@
 //! The cluster's errors in S3's words.
 
-use cairn_cluster::Error;
-use hyper::StatusCode;
+use cairn_cluster::{Address, Error};
+use hyper::header::{ALLOW, HeaderValue, LAST_MODIFIED};
+use hyper::{HeaderMap, StatusCode};
+use s3s::header::{X_AMZ_DELETE_MARKER, X_AMZ_VERSION_ID};
 use s3s::{S3Error, S3ErrorCode, S3Result};
+
+use crate::text;
 
 /// An error whose code `s3s` does not list.
 pub fn unlisted(status: StatusCode, code: &'static str, message: &'static str) -> S3Error {
@@ -48,6 +52,25 @@ pub fn from_cluster(error: Error) -> S3Error {
     let mut answer = S3Error::with_message(code, error.to_string());
     if let Some(status) = status {
         answer.set_status_code(status);
+    }
+    if let Error::DeleteMarker { version_id, .. } = error {
+        answer.set_headers(HeaderMap::from_iter([
+            (X_AMZ_DELETE_MARKER, HeaderValue::from_static("true")),
+            (X_AMZ_VERSION_ID, text::header_value(version_id.to_string())),
+        ]));
+    }
+    answer
+}
+
+/// The same, for a request that may have named a version. A marker that is named is not missing.
+pub fn at_address(error: Error, address: Address<'_>) -> S3Error {
+    let mut answer = from_cluster(error);
+    if let (Error::DeleteMarker { modified_ms, .. }, Some(_)) = (error, address.version_id) {
+        let mut headers = answer.headers().cloned().unwrap_or_default();
+        headers.insert(ALLOW, HeaderValue::from_static("DELETE"));
+        headers.insert(LAST_MODIFIED, text::http_date(modified_ms));
+        answer.set_headers(headers);
+        answer.set_code(S3ErrorCode::MethodNotAllowed);
     }
     answer
 }

@@ -112,7 +112,9 @@ struct Listed {
 
 fn refused(error: Error) -> (StatusCode, String) {
     match error {
-        Error::NoSuchBucket | Error::NoSuchKey => (StatusCode::NOT_FOUND, format!("{error}\n")),
+        Error::NoSuchBucket | Error::NoSuchKey | Error::DeleteMarker { .. } => {
+            (StatusCode::NOT_FOUND, format!("{error}\n"))
+        }
         error => unavailable(error.into()),
     }
 }

@@ -34,9 +34,9 @@ class PassedOver(WithObject):
                 self.assertEqual(request.send().body, b"value", request.target)
 
     def test_a_link_cannot_name_a_subresource_or_say_two_things(self):
-        for query in "torrent", "restore", "uploads", "versionId=7", "If-Match=%22other%22":
+        for query in "torrent", "restore", "uploads", "If-Match=%22other%22":
             self.assertEqual(Signed("GET", f"{self.path}?{query}").send().outcome, REFUSED, query)
-        for query in "partNumber=1&partNumber=2", "versionId=null&versionId=7":
+        for query in "partNumber=1&partNumber=2", "versionId=null&versionId=7", "versionId=7":
             self.assertEqual(Signed("GET", f"{self.path}?{query}").send().status, 400, query)
 
     def test_a_listing_passes_over_all_but_another_listings_cursor(self):
@@ -223,7 +223,6 @@ class Settings(WithObject):
         log = {"LoggingEnabled": {"TargetBucket": self.bucket, "TargetPrefix": ""}}
         for operation, arguments in {
             "put_bucket_policy": {"Policy": "{}"},
-            "put_bucket_versioning": {"VersioningConfiguration": {"Status": "Enabled"}},
             "put_bucket_logging": {"BucketLoggingStatus": log},
             "put_bucket_request_payment": {"RequestPaymentConfiguration": {"Payer": "Requester"}},
             "put_object_lock_configuration": {},

@@ -122,6 +122,13 @@ fn a_deleted_folder_is_brought_back_as_the_manual_says() {
 }
 
 #[test]
+fn our_own_commands_and_the_console_understand_versions() {
+    for tests in ["versioned_tools.Tools", "versioned_tools.Export"] {
+        run_with(tests, &cluster(&["--disks", "1"]), &[("CAIRN", cairn().get_program().into())]);
+    }
+}
+
+#[test]
 fn a_bucket_has_tags() {
     run("bucket_tags", &cluster(&[]));
 }

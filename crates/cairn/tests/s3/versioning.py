@@ -229,6 +229,17 @@ class Versions(VersionedTest):
                 self.assertEqual(Request(method.upper(), f"{sign(f'{method}_object', self.at('key'))}&versionId={first}").send().status, 403)
         self.assertEqual(self.ids("key"), [second, first])
 
+    def test_a_key_with_a_zero_byte_keeps_its_null_version_and_gets_no_other(self):
+        self.set_status("Suspended")
+        self.put("old\0", b"odd")
+        self.set_status("Enabled")
+        [version] = self.add("old", b"1")
+        for write in self.put, self.delete:
+            self.assert_fails("InvalidArgument", write, "old\0")
+        self.assertEqual((self.read("old\0"), self.ids()), (b"odd", [version, "null", "null"]))
+        self.delete("old\0", VersionId="null")
+        self.assertEqual(self.keys(), ["old"])
+
     def test_a_version_or_a_marker_keeps_its_bucket(self):
         self.add("old", b"1")
         self.delete("old")
@@ -245,7 +256,7 @@ class Listings(VersionedTest):
         """The null version of each key lies between others."""
         super().setUp()
         self.delete("old", VersionId="null")
-        histories = {key: [] for key in ["a", "a\0", "a\0b", "a\1", "a b+%é", "a/1", "a/2", "ab", "gone/1", "z"]}
+        histories = {key: [] for key in ["a", "a\1", "a b+%é", "a/1", "a/2", "ab", "gone/1", "z"]}
         for status, writes in ("Enabled", [self.put, self.delete]), ("Suspended", [self.put]), ("Enabled", [self.put]):
             self.set_status(status)
             for (key, history), write in itertools.product(histories.items(), writes):

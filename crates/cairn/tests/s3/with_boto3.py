@@ -221,7 +221,7 @@ class Objects(BucketTest):
         answer = self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": objects})
         self.assertEqual(answer["Deleted"], objects[:2])
         self.assertEqual(
-            [error["Code"] for error in answer["Errors"]], ["NotImplemented", "KeyTooLongError"]
+            [error["Code"] for error in answer["Errors"]], ["InvalidArgument", "KeyTooLongError"]
         )
         quiet = self.s3.delete_objects(
             Bucket=self.bucket, Delete={"Objects": [{"Key": "b"}], "Quiet": True}
@@ -447,14 +447,11 @@ class NotBuilt(BucketTest):
             (s3.put_object, new | {"WebsiteRedirectLocation": "/elsewhere"}),
             (s3.put_object, new | {"ExpectedBucketOwner": "123456789012"}),
             (s3.put_object, new | {"ChecksumAlgorithm": "SHA512"}),
-            (s3.copy_object, copy | {"CopySource": key | {"VersionId": "1"}}),
             (s3.create_multipart_upload, key | {"ServerSideEncryption": "AES256"}),
             (s3.abort_multipart_upload, upload | {"IfMatchInitiatedTime": "2000-01-01"}),
-            (s3.delete_object, key | {"VersionId": "1"}),
-            (s3.get_object, key | {"VersionId": "1"}),
             (s3.rename_object, key | {"RenameSource": "other"}),
             (s3.put_object_acl, key | {"ACL": "public-read"}),
-            (s3.put_bucket_versioning, bucket | {"VersioningConfiguration": {"Status": "Enabled"}}),
+            (s3.put_bucket_versioning, bucket | {"VersioningConfiguration": {"Status": "Enabled", "MFADelete": "Enabled"}}),
             (s3.put_bucket_policy, bucket | {"Policy": "{}"}),
             (s3.delete_bucket_metadata_configuration, bucket),
             (s3.create_bucket, {"Bucket": "locked", "ObjectLockEnabledForBucket": True}),

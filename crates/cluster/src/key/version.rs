@@ -81,7 +81,7 @@ pub(crate) fn versions_in(nulls: &Range<Key>) -> Range<Key> {
 }
 
 /// The same of one name.
-pub(crate) fn versions_of(null: &Key) -> Range<Key> {
+pub fn versions_of(null: &Key) -> Range<Key> {
     versions_in(&(null.clone()..super::successor(null)))
 }
 

@@ -111,7 +111,7 @@ impl Operation {
     /// [`Operation::find`] has ruled out those that select another operation.
     fn judge_parameter(&self, name: &str, value: &str) -> Verdict {
         match name {
-            "versionId" => {
+            "versionId" if !self.parameters.contains(&name) => {
                 Verdict::kept_if(value == text::NULL_VERSION && self.target == Target::Object)
             }
             "list-type" if self.selects(name) => Verdict::kept_if(value == "2"),
@@ -221,7 +221,7 @@ fn is_cursor(parameter: &str) -> bool {
 
 /// Whether any request may be affected by a parameter.
 pub fn has_meaning(parameter: &str) -> bool {
-    [sigv2::KEY, sigv2::EXPIRES, sigv2::SIGNATURE, "versionId"].contains(&parameter)
+    [sigv2::KEY, sigv2::EXPIRES, sigv2::SIGNATURE].contains(&parameter)
         || is_header(parameter)
         || selected_on(parameter).next().is_some()
         || OPERATIONS.iter().any(|operation| operation.parameters.contains(&parameter))

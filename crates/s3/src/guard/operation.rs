@@ -77,6 +77,11 @@ const fn on(target: Target, method: &'static str, name: &'static str, need: Need
     }
 }
 
+/// An operation on an object, or on the version of it that the request names.
+const fn on_version(method: &'static str, name: &'static str, need: Need) -> Operation {
+    Operation { parameters: &["versionId"], ..on(Target::Object, method, name, need) }
+}
+
 const READ: Operation = Operation {
     parameters: &[
         "partNumber",
@@ -86,6 +91,7 @@ const READ: Operation = Operation {
         "response-content-language",
         "response-content-type",
         "response-expires",
+        "versionId",
     ],
     headers: &[
         "if-match",
@@ -118,16 +124,16 @@ pub static OPERATIONS: &[Operation] = {
         Operation {
             selectors: &["tagging"],
             headers: &["x-cairn-read"],
-            ..on(Object, "GET", "GetObjectTagging", READER)
+            ..on_version("GET", "GetObjectTagging", READER)
         },
         Operation {
             input: Input::Xml,
             selectors: &["tagging"],
-            ..on(Object, "PUT", "PutObjectTagging", WRITER)
+            ..on_version("PUT", "PutObjectTagging", WRITER)
         },
         Operation {
             selectors: &["tagging"],
-            ..on(Object, "DELETE", "DeleteObjectTagging", WRITER)
+            ..on_version("DELETE", "DeleteObjectTagging", WRITER)
         },
         Operation {
             selectors: &["attributes"],
@@ -137,19 +143,19 @@ pub static OPERATIONS: &[Operation] = {
                 "x-amz-part-number-marker",
                 "x-cairn-read",
             ],
-            ..on(Object, "GET", "GetObjectAttributes", READER)
+            ..on_version("GET", "GetObjectAttributes", READER)
         },
         Operation {
             selectors: &["uploadId"],
             parameters: &["max-parts", "part-number-marker"],
             ..on(Object, "GET", "ListParts", WRITER)
         },
-        Operation { selectors: &["acl"], ..on(Object, "GET", "GetObjectAcl", READER) },
+        Operation { selectors: &["acl"], ..on_version("GET", "GetObjectAcl", READER) },
         Operation {
             input: Input::Xml,
             selectors: &["acl"],
             headers: &["x-amz-acl"],
-            ..on(Object, "PUT", "PutObjectAcl", WRITER)
+            ..on_version("PUT", "PutObjectAcl", WRITER)
         },
         READ,
         Operation { name: "HeadObject", method: "HEAD", ..READ },
@@ -185,7 +191,7 @@ pub static OPERATIONS: &[Operation] = {
         },
         Operation {
             headers: &["if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"],
-            ..on(Object, "DELETE", "DeleteObject", WRITER)
+            ..on_version("DELETE", "DeleteObject", WRITER)
         },
         Operation {
             stores_headers: true,
@@ -230,6 +236,11 @@ pub static OPERATIONS: &[Operation] = {
         Operation {
             selectors: &["versioning"],
             ..on(Bucket, "GET", "GetBucketVersioning", READER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["versioning"],
+            ..on(Bucket, "PUT", "PutBucketVersioning", OWNER)
         },
         Operation {
             selectors: &["versions"],

@@ -91,6 +91,29 @@ impl Permit {
         self.key.as_ref().map(drop).ok_or_else(unsigned)
     }
 
+    /// Whether the sender's key had `right` on `bucket` when it was admitted, public or not.
+    pub fn is_granted(&self, bucket: &Bucket, right: Right) -> bool {
+        self.key.as_ref().is_some_and(|key| key.right_on(bucket) >= Some(right))
+    }
+
+    /// Demands that it has such a right now, for a `purpose` that not all of its operation has.
+    pub async fn require(
+        &self,
+        coordinator: &Arc<Coordinator>,
+        bucket: &Bucket,
+        right: Right,
+        purpose: &str,
+    ) -> S3Result<()> {
+        let denial =
+            || s3_error!(AccessDenied, "it takes a key with the {right} right to {purpose}");
+        let key = self.key.as_ref().ok_or_else(denial)?;
+        let judge = |map: &Map| {
+            let now = map.bucket(bucket.id).ok_or(Error::NoSuchBucket).or_s3_error()?;
+            (key_in(map, &key.id)?.right_on(now) >= Some(right)).then_some(()).ok_or_else(denial)
+        };
+        coordinator.look_up(judge).await.or_s3_error()?
+    }
+
     /// Whether the request has a bucket, and that has CORS rules.
     pub fn has_cors_rules(&self) -> bool {
         self.bucket.as_ref().is_some_and(|(bucket, _)| !bucket.settings.cors.is_empty())

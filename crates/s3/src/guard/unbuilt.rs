@@ -64,7 +64,6 @@ static SUBRESOURCES: &[Subresource] = {
         on(Bucket, "metadataJournalTable", "UpdateBucketMetadataJournalTableConfiguration"),
         on(Bucket, "metadataTable", "*BucketMetadataTableConfiguration"),
         on(Bucket, "session", "CreateSession"),
-        on(Bucket, "versioning", "*BucketVersioning"),
         on(Object, "annotation", "*ObjectAnnotation"),
         on(Object, "encryption", "UpdateObjectEncryption"),
         on(Object, "legal-hold", "*ObjectLegalHold"),

@@ -13,7 +13,7 @@ type Container = (&'static str, &'static [&'static str]);
 
 /// The roots and the lists. `s3s` skips all else in them, and so would leave a part that is
 /// misspelled out of its object.
-const CONTAINERS: [Container; 8] = [
+const CONTAINERS: [Container; 9] = [
     ("AccessControlList", &["Grant"]),
     ("AccessControlPolicy", &["AccessControlList", "Owner"]),
     ("CORSConfiguration", &["CORSRule"]),
@@ -22,6 +22,7 @@ const CONTAINERS: [Container; 8] = [
     ("Delete", &["Object", "Quiet"]),
     ("TagSet", &["Tag"]),
     ("Tagging", &["TagSet"]),
+    ("VersioningConfiguration", &["MfaDelete", "Status"]),
 ];
 
 /// `s3s` reads only their leading digits, and so would take `5e3` for 5.

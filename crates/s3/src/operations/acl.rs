@@ -1,10 +1,12 @@
 //! The two ACLs that a bucket can have, and its objects with it: `private` and `public-read`.
 
-use cairn_cluster::{ByteRange, Error};
+use cairn_cluster::{Address, ByteRange, Error};
 use cairn_map::{Right, Setting};
+use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
+use super::versioning::{Place, add_id, address, id_of_read};
 use super::{Answer, Operations, owner, permit};
 use crate::acl::{opens_object, unlike_bucket};
 use crate::error::OrS3Error;
@@ -39,12 +41,11 @@ impl Operations {
     ) -> Answer<GetObjectAclOutput> {
         // As in S3, to read an object is not to read its ACL.
         permit(&request.extensions).require_key()?;
-        let grants = Some(grants(self.is_public_object(&request, &request.input.key).await?));
-        Ok(S3Response::new(GetObjectAclOutput {
-            grants,
-            owner: Some(owner()),
-            request_charged: None,
-        }))
+        let address = address(&request.input.key, request.input.version_id.as_deref())?;
+        let (is_public, headers) = self.find_object_acl(&request, address).await?;
+        let (grants, owner) = (Some(grants(is_public)), Some(owner()));
+        let output = GetObjectAclOutput { grants, owner, request_charged: None };
+        Ok(S3Response::with_headers(output, headers))
     }
 
     /// Succeeds if the ACL is the one that holds, and changes nothing.
@@ -57,19 +58,28 @@ impl Operations {
             (None, Some(policy)) => spells_public(policy)?,
             _ => return Err(not_one_acl()),
         };
-        if wanted != self.is_public_object(&request, &request.input.key).await? {
+        let address = address(&request.input.key, request.input.version_id.as_deref())?;
+        let (is_public, headers) = self.find_object_acl(&request, address).await?;
+        if wanted != is_public {
             return Err(unlike_bucket());
         }
-        Ok(S3Response::new(PutObjectAclOutput::default()))
+        Ok(S3Response::with_headers(PutObjectAclOutput::default(), headers))
     }
 
-    /// Fails if there is no such object.
-    async fn is_public_object<T: Sync>(&self, request: &S3Request<T>, key: &str) -> S3Result<bool> {
-        let bucket = permit(&request.extensions).bucket();
-        self.open(bucket, key, ByteRange::Nothing, &request.headers).await?;
+    /// Whether an object's bucket is public, and the header that names the object's version. Fails
+    /// if there is no such object.
+    async fn find_object_acl<T: Sync>(
+        &self,
+        request: &S3Request<T>,
+        address: Address<'_>,
+    ) -> S3Result<(bool, HeaderMap)> {
+        let place @ Place { bucket, .. } = Place::new(permit(&request.extensions), address);
+        let found = self.open(place, ByteRange::Nothing, &request.headers).await?.info;
+        let mut headers = HeaderMap::new();
+        add_id(&mut headers, id_of_read(bucket, found.version_id));
         let map = self.coordinator.current_map().await.or_s3_error()?;
         let bucket = map.bucket(bucket.id).ok_or(Error::NoSuchBucket).or_s3_error()?;
-        Ok(bucket.allows(None, Right::Read))
+        Ok((bucket.allows(None, Right::Read), headers))
     }
 }
 

@@ -16,6 +16,7 @@ use s3s::{HttpResponse, S3Result, s3_error};
 use super::Operations;
 use super::direct::{ObjectRequest, xml_answer};
 use super::list::page_size;
+use super::versioning::{add_id, id_of_read};
 use crate::checksum::{self, Checksum, checksum_fields};
 use crate::metadata::{ObjectRecord, Record};
 use crate::parts::Layout;
@@ -27,10 +28,9 @@ impl Operations {
         request: ObjectRequest<'_>,
     ) -> S3Result<HttpResponse> {
         let headers = &request.parts.headers;
-        let object =
-            self.open(request.permit.bucket(), &request.key, ByteRange::Nothing, headers).await?;
+        let object = self.open(request.place()?, ByteRange::Nothing, headers).await?;
         let (mut record, mut annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
-        let ObjectInfo { size_bytes, attributes, .. } = object.info;
+        let ObjectInfo { size_bytes, attributes, version_id, .. } = object.info;
 
         let (mut output, mut etag) = (GetObjectAttributesOutput::default(), None);
         let lists = headers.get_all(X_AMZ_OBJECT_ATTRIBUTES).into_iter();
@@ -62,6 +62,7 @@ impl Operations {
             output.serialize_content(xml)
         });
         response.headers_mut().insert(LAST_MODIFIED, text::http_date(attributes.modified_ms));
+        add_id(response.headers_mut(), id_of_read(request.permit.bucket(), version_id));
         Ok(response)
     }
 }

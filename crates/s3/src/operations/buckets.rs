@@ -101,15 +101,6 @@ impl Operations {
         Ok(S3Response::new(GetBucketLocationOutput { location_constraint }))
     }
 
-    /// No status means that versioning was never turned on.
-    pub(super) async fn get_bucket_versioning(
-        &self,
-        request: S3Request<GetBucketVersioningInput>,
-    ) -> Answer<GetBucketVersioningOutput> {
-        self.confirm_bucket(&request.input.bucket).await?;
-        Ok(S3Response::new(GetBucketVersioningOutput::default()))
-    }
-
     /// For a request that asks no replica. Others need not: the replicas notice a deleted bucket.
     pub(super) async fn confirm_bucket(&self, name: &str) -> S3Result<()> {
         self.coordinator.current_map().await.or_s3_error()?;

@@ -1,6 +1,8 @@
 //! Completing a multipart upload.
 
-use cairn_cluster::{ByteRange, Error, ObjectInfo, UploadId};
+use cairn_cluster::{
+    Address, ByteRange, Error, ListQuery, ListedVersion, ObjectInfo, UploadId, VersionId,
+};
 use hyper::HeaderMap;
 use s3s::crypto::{Checksum as _, Md5};
 use s3s::dto::{
@@ -11,13 +13,17 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::precondition::Precondition;
 use super::uploads::{Upload, part_number};
-use super::{Answer, Operations};
+use super::versioning::id_of_written;
+use super::{Answer, Operations, permit};
 use crate::checksum::{self, Algorithm, Checksum, Scheme, checksum_fields};
 use crate::error::{OrS3Error, from_cluster};
-use crate::guard::BucketUrl;
+use crate::guard::{BucketUrl, Permit};
 use crate::metadata::{Annex, ObjectRecord, PartRecord, Record};
 use crate::parts::Layout;
 use crate::text;
+
+/// A repeated completion looks for its object among so many of the newest versions of its key.
+pub const SEARCHED_VERSIONS: usize = 100;
 
 /// What the client says of the object that it wants made.
 struct Manifest {
@@ -49,11 +55,14 @@ impl Operations {
             read => read?,
         };
         let precondition = Precondition::in_headers(&request.headers)?;
-        let (info, checksum) = match self.assemble(&upload, &manifest, &precondition).await {
+        let assembled =
+            self.assemble(permit(&request.extensions), &upload, &manifest, &precondition);
+        let (info, checksum) = match assembled.await {
             Err(error) if may_have_ended(&error) => {
                 // If it has ended, that is the reason to give, and not the part that went with it.
                 let error = upload.record().await.err().unwrap_or(error);
-                self.assembled_before(&upload, &manifest).await?.ok_or(error)?
+                let has_ended = *error.code() == S3ErrorCode::NoSuchUpload;
+                self.assembled_before(&upload, &manifest, has_ended).await?.ok_or(error)?
             }
             outcome => outcome?,
         };
@@ -62,6 +71,7 @@ impl Operations {
             bucket: Some(input.bucket),
             key: Some(input.key),
             e_tag: Some(text::etag(&info.attributes)),
+            version_id: id_of_written(info.version_id),
             checksum_type: checksum
                 .as_ref()
                 .map(|it| ChecksumType::from_static(it.coverage().name())),
@@ -73,6 +83,7 @@ impl Operations {
 
     async fn assemble(
         &self,
+        permit: &Permit,
         upload: &Upload<'_>,
         manifest: &Manifest,
         precondition: &Precondition,
@@ -100,6 +111,7 @@ impl Operations {
             record.encode_with_annex(&Annex { tags: tags.clone(), layout })
         };
         let (Upload { bucket, key, id, .. }, etag) = (upload, manifest.etag());
+        self.spare_history(permit, key).await?;
         let info = match precondition.condition() {
             None => {
                 self.coordinator.complete_upload(bucket, key, *id, &parts, etag, metadata).await
@@ -118,11 +130,40 @@ impl Operations {
         &self,
         upload: &Upload<'_>,
         manifest: &Manifest,
+        has_ended: bool,
     ) -> S3Result<Option<(ObjectInfo, Option<Checksum>)>> {
-        let object =
-            match self.coordinator.get(&upload.bucket, upload.key, ByteRange::Nothing.into()).await
+        let current = self.assembled_as(upload, manifest, None).await?;
+        if current.is_some() || !has_ended || !self.versioning_now(&upload.bucket).has_versions() {
+            return Ok(current);
+        }
+        let query =
+            ListQuery { prefix: upload.key.into(), limit: SEARCHED_VERSIONS, ..Default::default() };
+        let newest = self.coordinator.list_versions(&upload.bucket, &query, None).await;
+        let etag = manifest.etag();
+        for (name, ListedVersion { info, .. }) in newest.or_s3_error()?.entries {
+            if name == upload.key
+                && info.attributes.etag == etag
+                && let Some(it) = self.assembled_as(upload, manifest, Some(info.version_id)).await?
             {
-                Err(Error::NoSuchKey) => return Ok(None),
+                return Ok(Some(it));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The object, if this completion has made that version of it.
+    async fn assembled_as(
+        &self,
+        upload: &Upload<'_>,
+        manifest: &Manifest,
+        version_id: Option<VersionId>,
+    ) -> S3Result<Option<(ObjectInfo, Option<Checksum>)>> {
+        let address = Address { name: upload.key, version_id };
+        let object =
+            match self.coordinator.get(&upload.bucket, address, ByteRange::Nothing.into()).await {
+                Err(Error::NoSuchKey | Error::NoSuchVersion | Error::DeleteMarker { .. }) => {
+                    return Ok(None);
+                }
                 outcome => outcome.or_s3_error()?,
             };
         let (record, annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
@@ -272,10 +313,10 @@ impl ListedPart {
     }
 }
 
-/// Whether an abort, or another try at the same completion, could have caused this.
+/// Whether an abort, or another try at the same completion, could have come before this.
 fn may_have_ended(error: &S3Error) -> bool {
-    use S3ErrorCode::{InvalidPart, NoSuchUpload, PreconditionFailed};
-    matches!(error.code(), NoSuchUpload | InvalidPart | PreconditionFailed)
+    use S3ErrorCode::{AccessDenied, InvalidPart, NoSuchUpload, PreconditionFailed};
+    matches!(error.code(), NoSuchUpload | InvalidPart | PreconditionFailed | AccessDenied)
 }
 
 fn invalid_part(number: u16) -> S3Error {

@@ -3,28 +3,42 @@
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cairn_cluster::ObjectInfo;
-use cairn_map::Bucket;
+use cairn_cluster::{Address, Condition, ObjectInfo, VersionId};
 use futures::{StreamExt, stream};
+use hyper::HeaderMap;
+use hyper::header::HeaderValue;
+use s3s::S3ErrorCode::{ServiceUnavailable, SlowDown};
 use s3s::dto::{DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, Error, ObjectIdentifier};
-use s3s::{S3Request, S3Response, S3Result, s3_error};
+use s3s::header::X_AMZ_DELETE_MARKER;
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::ambiguous_date;
 use super::direct::ObjectRequest;
 use super::precondition::Precondition;
+use super::versioning::{add_id, address};
 use super::{Answer, Operations, permit};
 use crate::error::OrS3Error;
-use crate::text;
+use crate::guard::Permit;
 
 const MAX_KEYS_A_BATCH: usize = 1000;
 
 /// Enough for a batch's deletes to share flushes, and too few to crowd other requests out.
 pub const DELETES_IN_FLIGHT: usize = 128;
 
+/// The delete marker that a delete has added or removed, if any.
+type Outcome = S3Result<Option<VersionId>>;
+
 impl Operations {
-    pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<()> {
+    pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
         let precondition = Precondition::in_headers(&request.parts.headers)?;
-        self.delete(request.permit.bucket(), &request.key, &precondition).await
+        let address = request.place()?.address;
+        let marker = self.delete(request.permit, address, &precondition).await?;
+        let mut headers = HeaderMap::new();
+        add_id(&mut headers, address.version_id.or(marker).map(|id| id.to_string()));
+        if marker.is_some() {
+            headers.insert(X_AMZ_DELETE_MARKER, HeaderValue::from_static("true"));
+        }
+        Ok(headers)
     }
 
     pub(super) async fn delete_objects(
@@ -35,16 +49,24 @@ impl Operations {
         if !(1..=MAX_KEYS_A_BATCH).contains(&batch.objects.len()) {
             return Err(s3_error!(MalformedXML, "a batch has 1 to {MAX_KEYS_A_BATCH} keys"));
         }
-        let bucket = permit(&request.extensions).bucket();
-        let mut outcomes = stream::iter(batch.objects)
-            .map(|object| async move { (self.delete_listed(bucket, &object).await, object) })
-            .buffered(DELETES_IN_FLIGHT);
+        let (permit, objects) = (permit(&request.extensions), &batch.objects);
+        let mut outcomes = stream::iter(in_turns(objects))
+            .map(|places| self.delete_in_turn(permit, objects, places))
+            .buffer_unordered(DELETES_IN_FLIGHT)
+            .concat()
+            .await;
+        outcomes.sort_by_key(|(place, _)| *place);
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-        while let Some((outcome, object)) = outcomes.next().await {
+        for ((_, outcome), object) in outcomes.into_iter().zip(batch.objects) {
             let (key, version_id) = (Some(object.key), object.version_id);
             match outcome {
-                Ok(()) if batch.quiet == Some(true) => {}
-                Ok(()) => deleted.push(DeletedObject { key, version_id, ..Default::default() }),
+                Ok(_) if batch.quiet == Some(true) => {}
+                Ok(marker) => deleted.push(DeletedObject {
+                    key,
+                    version_id,
+                    delete_marker: marker.map(|_| true),
+                    delete_marker_version_id: marker.map(|id| id.to_string()),
+                }),
                 Err(error) => {
                     let code = Some(error.code().as_str().into());
                     errors.push(Error {
@@ -60,32 +82,78 @@ impl Operations {
         Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
     }
 
-    async fn delete_listed(&self, bucket: &Bucket, object: &ObjectIdentifier) -> S3Result<()> {
-        if object.version_id.as_ref().is_some_and(|version| version != text::NULL_VERSION) {
-            return Err(s3_error!(NotImplemented, "versions are not implemented"));
+    /// Deletes those of `objects` that are at these places, all of one key.
+    async fn delete_in_turn(
+        &self,
+        permit: &Permit,
+        objects: &[ObjectIdentifier],
+        places: Vec<usize>,
+    ) -> Vec<(usize, Outcome)> {
+        let (mut outcomes, mut obstacle) = (Vec::new(), None::<S3Error>);
+        for place in places {
+            let object = &objects[place];
+            let outcome = match (address(&object.key, object.version_id.as_deref()), &obstacle) {
+                (Err(error), _) => Err(error),
+                (_, Some(error)) => Err(repeated(error)),
+                (Ok(it), None) => self.delete(permit, it, &Precondition::of_listed(object)).await,
+            };
+            // Each of the rest would wait as long, to fail in the same way.
+            if let Err(error) = &outcome
+                && matches!(error.code(), ServiceUnavailable | SlowDown)
+            {
+                obstacle = Some(repeated(error));
+            }
+            outcomes.push((place, outcome));
         }
-        self.delete(bucket, &object.key, &Precondition::of_listed(object)).await
+        outcomes
     }
 
     async fn delete(
         &self,
-        bucket: &Bucket,
-        key: &str,
+        permit: &Permit,
+        asked: Address<'_>,
         precondition: &Precondition,
-    ) -> S3Result<()> {
-        let Some(holds) = precondition.condition() else {
-            return self.coordinator.delete(bucket, key).await.map(drop).or_s3_error();
-        };
-        let is_ambiguous = AtomicBool::new(false);
-        let condition = |object: Option<&ObjectInfo>| {
-            let is_met = holds(object);
-            is_ambiguous
-                .store(is_met && object.is_some_and(|it| precondition.is_ambiguous(it)), Relaxed);
-            is_met && !is_ambiguous.load(Relaxed)
-        };
-        match Box::pin(self.coordinator.delete_if(bucket, key, &condition)).await {
-            Err(_) if is_ambiguous.load(Relaxed) => Err(ambiguous_date()),
-            deleted => deleted.map(drop).or_s3_error(),
+    ) -> Outcome {
+        let (bucket, address) = (permit.bucket(), self.address_to_change(permit, asked).await?);
+        let Address { name, version_id } = address;
+        if version_id.is_none() {
+            self.spare_history(permit, name).await?;
         }
+        let is_ambiguous = &AtomicBool::new(false);
+        let condition = precondition.condition().map(|holds| {
+            move |object: Option<&ObjectInfo>| {
+                let is_met = holds(object);
+                let has_twin = object.is_some_and(|it| precondition.is_ambiguous(it));
+                is_ambiguous.store(is_met && has_twin, Relaxed);
+                is_met && !has_twin
+            }
+        });
+        let coordinator = &self.coordinator;
+        let deleted = match (version_id, condition.as_ref().map(|it| it as &Condition<'_>)) {
+            (None, None) => coordinator.delete(bucket, name).await.map(Some),
+            (None, Some(it)) => Box::pin(coordinator.delete_if(bucket, name, it)).await.map(Some),
+            (Some(id), it) => Box::pin(coordinator.delete_version(bucket, name, id, it)).await,
+        };
+        let marker = match deleted {
+            Err(_) if is_ambiguous.load(Relaxed) => return Err(ambiguous_date()),
+            deleted => deleted.or_s3_error()?.and_then(|it| it.marker),
+        };
+        self.confirm_address(bucket, asked, address).map(|()| marker)
     }
+}
+
+/// The places of `objects`, in groups that may be deleted side by side. The versions of one key would
+/// only wait for each other. The oldest goes first, so that no get has to pass those that are gone.
+fn in_turns(objects: &[ObjectIdentifier]) -> Vec<Vec<usize>> {
+    let id = |place: usize| objects[place].version_id.as_deref().map(str::parse::<VersionId>);
+    let mut places = Vec::from_iter(0..objects.len());
+    places.sort_by_cached_key(|&place| (&objects[place].key, id(place).map(Result::ok)));
+    let take_turns = |&a: &usize, &b: &usize| {
+        objects[a].key == objects[b].key && objects[a].version_id.is_some()
+    };
+    places.chunk_by(take_turns).map(Vec::from).collect()
+}
+
+fn repeated(error: &S3Error) -> S3Error {
+    S3Error::with_message(error.code().clone(), error.message().unwrap_or_default().to_owned())
 }

@@ -1,21 +1,21 @@
 //! The operations that nearly all requests are for, which go round `s3s`.
 //!
 //! They have no XML. All that `s3s` would do is fill in a struct with dozens of fields that the
-//! guard has already refused. Two rare ones come this way too, because `s3s` gets them wrong.
+//! guard has already refused. Three rare ones come this way too, because `s3s` gets them wrong.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
 use hyper::StatusCode;
-use hyper::header::{CONTENT_TYPE, HeaderValue};
+use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Parts;
 use percent_encoding::percent_decode_str;
-use s3s::header::X_AMZ_VERSION_ID;
 use s3s::path::check_key;
 use s3s::xml::{SerResult, Serializer};
 use s3s::{Body, HttpResponse, S3Result, s3_error};
 
 use super::Operations;
+use super::versioning::{Place, address};
 use crate::clients::Connection;
 use crate::guard::{Operation, Permit};
 use crate::text;
@@ -41,9 +41,19 @@ impl<'a> ObjectRequest<'a> {
 
     /// The value of `name` in its query.
     pub fn parameter(&self, name: &str) -> Option<Cow<'a, str>> {
-        let mut all = form_urlencoded::parse(self.parts.uri.query()?.as_bytes());
-        all.find_map(|(found, value)| (found == name).then_some(value))
+        parameter(self.parts, name)
     }
+
+    /// Its object, or the version of that which it names.
+    pub fn place(&self) -> S3Result<Place<'_>> {
+        Ok(Place::new(self.permit, address(&self.key, self.parameter("versionId").as_deref())?))
+    }
+}
+
+/// The value of `name` in a request's query.
+pub fn parameter<'a>(parts: &'a Parts, name: &str) -> Option<Cow<'a, str>> {
+    let mut all = form_urlencoded::parse(parts.uri.query()?.as_bytes());
+    all.find_map(|(found, value)| (found == name).then_some(value))
 }
 
 impl Operations {
@@ -67,18 +77,15 @@ impl Operations {
             }
             "PutObject" => *response.headers_mut() = self.put_object(request()?).await?,
             "DeleteObject" => {
-                let request = request()?;
-                if request.parameter("versionId").is_some() {
-                    response
-                        .headers_mut()
-                        .insert(X_AMZ_VERSION_ID, HeaderValue::from_static(text::NULL_VERSION));
-                }
-                self.delete_object(request).await?;
+                *response.headers_mut() = self.delete_object(request()?).await?;
                 *response.status_mut() = StatusCode::NO_CONTENT;
             }
             "PostObject" => response = Box::pin(self.post_object(request()?)).await?,
             "GetObjectAttributes" => {
                 response = Box::pin(self.get_object_attributes(request()?)).await?;
+            }
+            "ListObjectVersions" => {
+                response = Box::pin(self.list_object_versions(permit, parts)).await?;
             }
             _ => return Ok(None),
         }

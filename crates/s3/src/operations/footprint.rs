@@ -8,7 +8,9 @@ use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
 
 use super::Operations;
+use super::complete::SEARCHED_VERSIONS;
 use super::delete::DELETES_IN_FLIGHT;
+use super::direct::parameter;
 use super::list::page_size;
 use super::uploads::MAX_PARTS;
 use crate::guard::{Operation, Permit};
@@ -48,10 +50,7 @@ impl Operations {
         }
         let input_bytes = HEAD_COPIES * head_bytes + xml.len() as u64 + elements * ELEMENT_BYTES;
 
-        let parameter = |name| {
-            let mut all = form_urlencoded::parse(query.as_bytes());
-            all.find_map(|(found, value)| (found == name).then_some(value))
-        };
+        let parameter = |name| parameter(parts, name);
         // One that cannot be read is refused later.
         let limit = |name| page_size(parameter(name).and_then(|text| text.parse().ok()));
         let listing_bytes = |limit| {
@@ -69,7 +68,11 @@ impl Operations {
             "DeleteBucket" => listing_bytes(1),
             "ListParts" => parts_bytes(limit("max-parts")?),
             // It looks at all parts, however few it lists.
-            "CompleteMultipartUpload" => parts_bytes(MAX_PARTS.into()),
+            "CompleteMultipartUpload" => {
+                let has_versions = permit.bucket().settings.versioning.has_versions();
+                let search_bytes = if has_versions { listing_bytes(SEARCHED_VERSIONS) } else { 0 };
+                parts_bytes(MAX_PARTS.into()).max(search_bytes)
+            }
             "DeleteObjects" => {
                 let in_flight = (elements / 2).min(DELETES_IN_FLIGHT as u64);
                 ESCAPED_BYTES * xml.len() as u64 + in_flight * DELETE_BYTES

@@ -1,4 +1,4 @@
-//! Listings of objects, of their one version each, and of uploads.
+//! Listings of objects and of uploads.
 
 use base64_simd::URL_SAFE_NO_PAD;
 use cairn_cluster::{ListQuery, Listing, ObjectInfo, UploadId};
@@ -21,13 +21,13 @@ pub fn page_size(wanted: Option<i32>) -> S3Result<usize> {
 
 /// A page that was asked for, and how to write the keys on it. XML cannot carry every key, so
 /// clients ask for them to be percent-encoded.
-struct Page {
-    query: ListQuery,
-    encoding: Option<EncodingType>,
+pub struct Page {
+    pub query: ListQuery,
+    pub encoding: Option<EncodingType>,
 }
 
 impl Page {
-    fn new(
+    pub fn new(
         prefix: Option<String>,
         delimiter: Option<String>,
         after: Option<String>,
@@ -48,7 +48,7 @@ impl Page {
         Ok(Self { query, encoding })
     }
 
-    fn write(&self, key: &str) -> Option<String> {
+    pub fn write(&self, key: &str) -> Option<String> {
         Some(if self.encoding.is_some() {
             text::encode_path(key.as_bytes()).into()
         } else {
@@ -66,11 +66,11 @@ impl Page {
         if prefix.chars().all(is_plain) { Some(prefix.clone()) } else { self.write(prefix) }
     }
 
-    fn write_if_any(&self, key: &Option<String>) -> Option<String> {
+    pub fn write_if_any(&self, key: &Option<String>) -> Option<String> {
         self.write(key.as_ref()?)
     }
 
-    fn prefixes<T>(&self, listing: &Listing<T>) -> Option<Vec<CommonPrefix>> {
+    pub fn prefixes<T>(&self, listing: &Listing<T>) -> Option<Vec<CommonPrefix>> {
         Some(listing.prefixes.iter().map(|key| CommonPrefix { prefix: self.write(key) }).collect())
     }
 
@@ -95,7 +95,11 @@ impl Operations {
     }
 
     /// A listing that starts after every key with its prefix asks no replica.
-    async fn confirm_if_past_the_prefix(&self, bucket: &Bucket, query: &ListQuery) -> S3Result<()> {
+    pub(super) async fn confirm_if_past_the_prefix(
+        &self,
+        bucket: &Bucket,
+        query: &ListQuery,
+    ) -> S3Result<()> {
         let is_past = |after: &String| *after > query.prefix && !after.starts_with(&query.prefix);
         if query.after.as_ref().is_some_and(is_past) {
             self.confirm_bucket(&bucket.name).await?;
@@ -161,55 +165,6 @@ impl Operations {
             common_prefixes: page.prefixes(&listing),
             is_truncated: Some(listing.next.is_some()),
             next_continuation_token: listing.next.map(|key| URL_SAFE_NO_PAD.encode_to_string(key)),
-            encoding_type: page.encoding,
-            ..Default::default()
-        }))
-    }
-
-    pub(super) async fn list_object_versions(
-        &self,
-        request: S3Request<ListObjectVersionsInput>,
-    ) -> Answer<ListObjectVersionsOutput> {
-        let ListObjectVersionsInput {
-            prefix, delimiter, key_marker, max_keys, encoding_type, ..
-        } = request.input;
-        let page =
-            Page::new(prefix, delimiter, key_marker, max_keys, encoding_type, &request.headers)?;
-        let marker = request.input.version_id_marker.unwrap_or_default();
-        if !(marker.is_empty() || (marker == text::NULL_VERSION && page.query.after.is_some())) {
-            return Err(s3_error!(
-                InvalidArgument,
-                "a version-id-marker is null, with a key-marker"
-            ));
-        }
-        let bucket = permit(&request.extensions).bucket();
-        let listing = self.list(bucket, &page.query).await?;
-        let versions = page.objects(&listing, true).into_iter().flatten().map(|object| {
-            let Object { key, size, e_tag, last_modified, owner, .. } = object;
-            ObjectVersion {
-                key,
-                size,
-                e_tag,
-                last_modified,
-                owner,
-                version_id: Some(text::NULL_VERSION.into()),
-                is_latest: Some(true),
-                storage_class: Some(ObjectVersionStorageClass::from_static(StorageClass::STANDARD)),
-                ..Default::default()
-            }
-        });
-        Ok(S3Response::new(ListObjectVersionsOutput {
-            versions: Some(versions.collect()),
-            common_prefixes: page.prefixes(&listing),
-            key_marker: page.write(page.query.after.as_deref().unwrap_or_default()),
-            version_id_marker: Some(marker),
-            next_key_marker: page.write_if_any(&listing.next),
-            next_version_id_marker: listing.next.is_some().then(|| text::NULL_VERSION.into()),
-            is_truncated: Some(listing.next.is_some()),
-            name: Some(request.input.bucket),
-            max_keys: Some(page.query.limit as i32),
-            delimiter: page.write_if_any(&page.query.delimiter),
-            prefix: page.write(&page.query.prefix),
             encoding_type: page.encoding,
             ..Default::default()
         }))

@@ -12,6 +12,7 @@ mod delete;
 mod direct;
 mod footprint;
 mod list;
+mod list_versions;
 mod map_changes;
 mod post;
 mod precondition;
@@ -19,6 +20,7 @@ mod read;
 mod tagging;
 pub mod unset;
 mod uploads;
+mod versioning;
 mod write;
 
 use std::sync::Arc;
@@ -108,6 +110,7 @@ forward! {
     put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput;
     delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput;
     get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
+    put_bucket_versioning(PutBucketVersioningInput) -> PutBucketVersioningOutput;
 
     get_object_acl(GetObjectAclInput) -> GetObjectAclOutput;
     put_object_acl(PutObjectAclInput) -> PutObjectAclOutput;
@@ -118,7 +121,6 @@ forward! {
     delete_objects(DeleteObjectsInput) -> DeleteObjectsOutput;
     list_objects(ListObjectsInput) -> ListObjectsOutput;
     list_objects_v2(ListObjectsV2Input) -> ListObjectsV2Output;
-    list_object_versions(ListObjectVersionsInput) -> ListObjectVersionsOutput;
 
     create_multipart_upload(CreateMultipartUploadInput) -> CreateMultipartUploadOutput;
     upload_part(UploadPartInput) -> UploadPartOutput;

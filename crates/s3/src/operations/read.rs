@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_cluster::{Body, ByteRange, Object, Read};
-use cairn_map::Bucket;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
@@ -20,6 +19,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use super::conditions::{self, Verdict};
 use super::direct::ObjectRequest;
 use super::uploads::part_number;
+use super::versioning::{Place, add_id, id_of_read};
 use super::{Operations, allows_stale};
 use crate::checksum::Checksum;
 use crate::clients::{Charge, Connection};
@@ -56,12 +56,12 @@ impl Operations {
         request: &ObjectRequest<'_>,
         connection: &Arc<Connection>,
     ) -> S3Result<(HeaderMap, Object, Charge)> {
-        let Parts { headers, uri, .. } = request.parts;
+        let headers = &request.parts.headers;
         let mut range = range_in(headers);
         loop {
             let (object, charge) = self.open_to_send(request, to_read(range), connection).await?;
             if range.is_none() || conditions::range_stands(headers, &object.info.attributes) {
-                return Ok((describe(&object, range, headers, uri)?, object, charge));
+                return Ok((describe(&object, range, request)?, object, charge));
             }
             range = None;
         }
@@ -73,8 +73,8 @@ impl Operations {
         range: ByteRange,
         connection: &Arc<Connection>,
     ) -> S3Result<(Object, Charge)> {
-        let ObjectRequest { permit, key, parts: Parts { headers, .. } } = request;
-        let open = |range| self.open(permit.bucket(), key, range, headers).map_ok(|it| (it, ()));
+        let (place, headers) = (request.place()?, &request.parts.headers);
+        let open = |range| self.open(place, range, headers).map_ok(|it| (it, ()));
         let ((object, ()), charge) = open_charged(connection, range, 0, open).await?;
         Ok((object, charge))
     }
@@ -87,12 +87,11 @@ impl Operations {
         if let Some(number) = request.parameter("partNumber") {
             return Ok(Box::pin(self.read_part(&request, &number, connection)).await?.0);
         }
-        let ObjectRequest { permit, key, parts: Parts { headers, uri, .. } } = request;
-        let bucket = permit.bucket();
-        let object = self.open(bucket, &key, ByteRange::Nothing, headers).await?;
+        let headers = &request.parts.headers;
+        let object = self.open(request.place()?, ByteRange::Nothing, headers).await?;
         let range = range_in(headers)
             .filter(|_| conditions::range_stands(headers, &object.info.attributes));
-        describe(&object, range, headers, uri)
+        describe(&object, range, &request)
     }
 
     /// A get or a head of one part. Where it lies is known only once the object has been opened.
@@ -102,7 +101,7 @@ impl Operations {
         number: &str,
         connection: &Arc<Connection>,
     ) -> S3Result<(HeaderMap, Object, Charge)> {
-        let Parts { method, headers, uri, .. } = request.parts;
+        let Parts { method, headers, .. } = request.parts;
         let number = part_number(number.parse().unwrap_or(0))?;
         if headers.contains_key(header::RANGE) {
             return Err(s3_error!(InvalidRequest, "ask for a range or a part, not both"));
@@ -125,7 +124,7 @@ impl Operations {
                 opened = wanted;
                 continue;
             }
-            let mut answer = describe(&object, range, headers, uri)?;
+            let mut answer = describe(&object, range, request)?;
             answer.insert(header::CONTENT_LENGTH, (span.end - span.start).into());
             Checksum::remove_from(&mut answer);
             if let Some(checksum) = checksum.filter(|_| wants_checksum(headers)) {
@@ -147,16 +146,15 @@ impl Operations {
     /// Reads an object, as freshly as `headers` ask.
     pub(super) async fn open(
         &self,
-        bucket: &Bucket,
-        key: &str,
+        place: Place<'_>,
         range: ByteRange,
         headers: &HeaderMap,
     ) -> S3Result<Object> {
-        let possibly_stale = allows_stale(headers)?;
-        self.coordinator
-            .get_ignoring_tags(bucket, key, Read { range, possibly_stale })
-            .await
-            .or_s3_error()
+        let read = Read { range, possibly_stale: allows_stale(headers)? };
+        let get = |address| {
+            self.coordinator.get_ignoring_tags(place.bucket, address, read).map_ok(|it| (it, ()))
+        };
+        Ok(self.read_version(place, get).await?.0)
     }
 
     async fn send(
@@ -267,9 +265,9 @@ fn to_read(range: Option<Range>) -> ByteRange {
 fn describe(
     object: &Object,
     range: Option<Range>,
-    request: &HeaderMap,
-    uri: &Uri,
+    ObjectRequest { permit, parts, .. }: &ObjectRequest<'_>,
 ) -> S3Result<HeaderMap> {
+    let Parts { headers: request, uri, .. } = parts;
     let (size_bytes, attributes) = (object.info.size_bytes, &object.info.attributes);
     let (record, tag_count) = ObjectRecord::decode_with_tag_count(&object.metadata)?;
     let mut headers = HeaderMap::with_capacity(12);
@@ -277,6 +275,7 @@ fn describe(
     headers.insert(header::LAST_MODIFIED, text::http_date(attributes.modified_ms));
     headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("bytes"));
     headers.insert(header::CONTENT_TYPE, DEFAULT_CONTENT_TYPE);
+    add_id(&mut headers, id_of_read(permit.bucket(), object.info.version_id));
     record.headers.add_to(&mut headers)?;
     override_from(uri, &mut headers)?;
 

@@ -1,0 +1,48 @@
+//! Which of the versions on one disk are current, as far as that disk knows.
+
+use anyhow::Result;
+use cairn_cluster::Position;
+use cairn_cluster::key::{self, Kind};
+use cairn_store::{Error, Handle, Key, Version};
+
+/// Only tombstones lie above a name's newest version, and seldom many.
+const PAGE_ENTRIES: usize = 16;
+
+/// To be shown every object and marker of a disk, in key order.
+#[derive(Default)]
+pub struct CurrentVersions {
+    /// The null version of the name whose versions are going by, newest first.
+    name: Key,
+}
+
+impl CurrentVersions {
+    pub async fn includes(&mut self, store: &Handle, key: &Key, version: Version) -> Result<bool> {
+        let rival = if Kind::Version.is_kind_of(key) {
+            if std::mem::replace(&mut self.name, key::null_of(key)) == self.name {
+                return Ok(false);
+            }
+            match store.stat(self.name.clone()).await {
+                Err(Error::Unknown) => None,
+                null => null?.filter(|it| it.object.is_some()).map(|it| Position::of(it.version)),
+            }
+        } else if Kind::Object.is_kind_of(key) {
+            newest_with_an_id(store, key).await?
+        } else {
+            return Ok(false);
+        };
+        Ok(rival < Some(key::position(key, version)))
+    }
+}
+
+async fn newest_with_an_id(store: &Handle, null: &Key) -> Result<Option<Position>> {
+    let range = key::versions_of(null);
+    let mut next = Some(range.start).filter(|start| *start < range.end);
+    while let Some(start) = next {
+        let page = store.scan_readable(start, Some(range.end.clone()), PAGE_ENTRIES).await?;
+        if let Some((key, stat)) = page.entries.iter().find(|(_, stat)| stat.object.is_some()) {
+            return Ok(Some(key::position(key, stat.version)));
+        }
+        next = page.next;
+    }
+    Ok(None)
+}
