@@ -1,8 +1,13 @@
 """Who may read and destroy a bucket's history."""
 
+import contextlib
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+from botocore.exceptions import ClientError
 from intruders import ANONYMOUS, Key, Test
+from support import ENDPOINTS
 from versioning import VersionedTest, tags
 
 
@@ -32,7 +37,6 @@ class Rights(VersionedTest, Test):
             partial(self.writer.put_object, **self.at("old"), IfMatch="*"),
             partial(self.copy, "old", "source", s3=self.writer),
             partial(self.copy, "old", "old", self.first, s3=self.writer),
-            partial(self.copy, "old", "old", "null", s3=self.writer, MetadataDirective="REPLACE"),
             partial(self.copy, "old", "old", s3=self.writer, MetadataDirective="REPLACE"),
             partial(self.writer.complete_multipart_upload, **upload, **parts),
             partial(self.writer.delete_object, **self.at("old"), IfMatch="*"),
@@ -49,7 +53,7 @@ class Rights(VersionedTest, Test):
             self.assertEqual(self.batch_errors({"Key": "old", "VersionId": version}, {"Key": "other"}), ["AccessDenied"])
         self.assert_denied(self.set_status, "Suspended", self.writer)
         self.assert_denied(self.writer.delete_bucket, Bucket=self.bucket)
-        added = [write()["VersionId"] for write in self.writes()]
+        added = [write()["VersionId"] for write in [partial(self.copy, "old", "old", "null", s3=self.writer), *self.writes()]]
         self.assertEqual(self.ids("old")[:-4], added[::-1])
         self.assert_history_is_whole()
 
@@ -57,12 +61,30 @@ class Rights(VersionedTest, Test):
         self.set_status("Suspended")
         for write in self.writes():
             self.assert_denied(write)
+        self.assert_fails("InvalidRequest", self.copy, "old", "old", "null", s3=self.writer, MetadataDirective="REPLACE")
         self.assertEqual(self.batch_errors({"Key": "old"}, {"Key": "old", "VersionId": "null"}), ["AccessDenied"] * 2)
         self.assert_history_is_whole()
         self.delete("old", VersionId="null")
         for body in b"3", b"4":
             self.writer.put_object(**self.at("old"), Body=body)
         self.assertEqual((self.read("old"), self.ids("old")), (b"4", ["null", *self.history[:-1]]))
+
+    def test_writes_that_meet_the_suspension_replace_none_either(self):
+        def attack(write):
+            while not over.is_set():
+                with contextlib.suppress(ClientError):
+                    write(**self.at("old"))
+
+        over, thief = threading.Event(), Key("write", self.bucket)
+        with ThreadPoolExecutor(6) as threads:
+            attacks = [threads.submit(attack, write) for s3 in map(thief.client, ENDPOINTS) for write in (s3.put_object, s3.delete_object)]
+            try:
+                for status in ["Suspended", "Enabled"] * 40:
+                    self.set_status(status)
+            finally:
+                over.set()
+        self.assertEqual([it.exception() for it in attacks], [None] * 6)
+        self.assertEqual(self.read("old", VersionId="null"), b"from before")
 
     def test_a_writer_deletes_the_null_version_of_a_bucket_that_never_had_others(self):
         Test.setUp(self)
