@@ -73,7 +73,7 @@ impl Catalog {
     /// that. It could then not defend a write against a disk that knows only of the removal.
     ///
     /// The same goes for a change of its versioning. A restored map would serve an old null version.
-    pub fn may_lack_return(&self, key: &[u8]) -> bool {
+    pub fn may_lack_news(&self, key: &[u8]) -> bool {
         let map = self.node.peek_map();
         let needed = match key::bucket_of(key).and_then(|id| map.bucket(id)) {
             Some(it) if it.in_doubt => map.catalog_changed_at(),

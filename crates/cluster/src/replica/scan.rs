@@ -25,7 +25,7 @@ impl Handler<'_> {
             Some(wanted) => Box::pin(versions::page(store, &scan, wanted, limit)).await?,
             None => page(store, scan, limit).await?,
         };
-        self.replica.note_flushes(store.flush_count()).await?;
+        self.replica.gate.before_showing(store.flush_count()).await?;
         let map = self.node.peek_map();
         page.finished_at = map.landmark(map.epoch());
         map.has_passed(self.target.basis).then_some(Reply::Page(page)).ok_or(Refusal::Unreachable)
