@@ -192,12 +192,12 @@ impl Client {
             let page = node.list_versions(&client.bucket, &query, after_id).await?;
             let (mut last, mut entries) = (query.after.clone(), Vec::new());
             for (name, ListedVersion { info, is_latest }) in page.entries {
-                let may_repeat = entries.is_empty() && after_id == Some(VersionId::Null);
+                let is_resumed = query.after.as_ref() == Some(&name);
                 let is_first = last.as_ref() != Some(&name);
                 if last.as_ref() > Some(&name)
                     || !name.starts_with(&query.prefix)
                     || entries.len() == query.limit
-                    || (is_latest != is_first && !(is_latest && may_repeat))
+                    || (is_latest != is_first && !is_resumed)
                 {
                     executor::fail(format!("{query:?} listed {info:?} of {name} out of place"));
                 }
@@ -207,6 +207,9 @@ impl Client {
                     start,
                     Some(&info),
                 );
+                if is_latest && is_resumed {
+                    client.note_sight(&name, start, Sight::Current(model_version(&info), None));
+                }
                 last = Some(name.clone());
                 entries.push((name, info));
             }

@@ -1,0 +1,106 @@
+//! Enabling and suspending, against nodes with old maps, late writes and restores.
+
+use cairn_sim::cluster::machinery::REGISTRY;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::until;
+
+use super::*;
+use crate::buckets::catalogs::Backup;
+
+/// Every client here also names the bucket as it was at its creation.
+#[test]
+fn a_node_that_has_not_heard_of_a_change_of_mode_writes_in_the_new_one() {
+    holds_with(with_versions, async |stage| {
+        for (mode, count) in [(Versioning::Enabled, 2), (Versioning::Suspended, 2)] {
+            let unaware = stage.isolate(WRITER);
+            stage.set_mode(mode).await;
+            let _still = stage.cut(WRITER, [REGISTRY]);
+            drop(unaware);
+            stage.put().await?;
+            let ids = stage.listed().await.expect("all is well");
+            assert_eq!(
+                (ids.len(), ids[0] == VersionId::Null),
+                (count, mode != Versioning::Enabled)
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_put_that_meets_a_change_of_mode_is_not_acknowledged_beneath_a_later_one() {
+    holds_with_and_thanks_to(with_versions, Rule::NoResendAcrossModes, async |stage| {
+        let commits = stage.hold(WRITER, [A, B, C], "Commit");
+        let slow = stage.client(WRITER).put(KEY, 200);
+        stage.until_caught(&commits, 3).await?;
+        stage.set_mode(Versioning::Enabled).await;
+        let later = stage.client(READER).put(KEY, 300).await.expect("all is well");
+        stage.by_id(VersionId::Null).await.expect("all is well");
+        commits.release();
+        slow.await.ok();
+        stage.until_current(Ok(Some(later))).await
+    });
+}
+
+#[test]
+fn enabling_is_not_acknowledged_while_a_partition_could_still_overwrite_in_place() {
+    holds_with_and_thanks_to(with_versions, Rule::ModeBarrier, async |stage| {
+        for _ in 0..5 {
+            stage.add_newcomer().await?;
+        }
+        stage.until_whole().await?;
+        sleep(ms(3000)).await;
+        let unaware = [A, B, C, WRITER];
+        let others = stage.addresses().filter(|it| !unaware.contains(it));
+        let cuts = unaware.map(|node| stage.cut(node, others.clone()));
+        let hasty = |node| stage.client(node).hanging_up_after(ms(1200));
+        hasty(READER).set_versioning(Versioning::Enabled).await.ok();
+        hasty(WRITER).put(KEY, 200).await.ok();
+        drop(cuts);
+        stage.until_whole().await?;
+        stage.set_mode(Versioning::Enabled).await;
+        assert_ne!(stage.add().await.id, VersionId::Null);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_map_that_is_restored_to_before_the_enabling_serves_every_version() {
+    for is_rebuilt in [false, true] {
+        holds_with(with_versions, async move |stage| {
+            let backup = Backup::of(&stage).await;
+            stage.set_mode(Versioning::Enabled).await;
+            let (older, newer) = (stage.add().await, stage.add().await);
+            if is_rebuilt {
+                backup.rebuild(&stage).await?;
+            } else {
+                backup.restore(&stage);
+                stage.machines().iter().for_each(|machine| machine.start());
+            }
+            stage.until_current(Ok(Some(newer.value))).await?;
+            stage.until_whole().await?;
+            let ids = vec![stage.add().await.id, newer.id, older.id, VersionId::Null];
+            assert_eq!(stage.listed().await, Ok(ids));
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn nor_does_it_serve_the_null_version_if_the_enabling_was_never_answered() {
+    holds_with_and_thanks_to(with_versions, Rule::VersioningInCatalogs, async |stage| {
+        let backup = Backup::of(&stage).await;
+        let _untold = stage.hold(READER, [A, B, C], "SyncCatalog");
+        drop(stage.client(READER).set_versioning(Versioning::Enabled));
+        let is_enabled = |map: &cairn_map::Map| {
+            map.bucket(stage.bucket.id).is_some_and(|it| it.settings.versioning.has_versions())
+        };
+        let host = stage.machine(WRITER).host().expect("it runs");
+        until("the writer knows", || is_enabled(&host.node().map())).await?;
+        drop(host);
+        let newer = stage.add().await;
+        backup.restore(&stage);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.until_current(Ok(Some(newer.value))).await
+    });
+}

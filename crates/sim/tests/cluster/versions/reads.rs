@@ -1,0 +1,116 @@
+//! A get of a name finds a version that was current, however unequal the members are.
+
+use cairn_sim::cluster::machinery::executor::sleep;
+
+use super::*;
+
+/// Nothing that the writer finds out about `node` makes it send what that lacks.
+fn leave_behind(stage: &Stage, node: NodeId) -> [Hold; 2] {
+    [stage.hold_rounds(node), stage.hold(WRITER, [node], "Unfinished")]
+}
+
+/// A get hears from A at once, from B only after `meanwhile`, and from C not at all.
+async fn get_across(stage: &Stage, what: &'static str, meanwhile: impl Future) -> Played {
+    let (_never, late) = (stage.hold(READER, [C], ""), stage.hold(READER, [B], what));
+    let get = stage.client(READER).get(KEY);
+    stage.until_caught(&late, 1).await?;
+    sleep(ms(20)).await;
+    meanwhile.await;
+    late.release();
+    get.await.expect("A and B answer");
+    Ok(())
+}
+
+#[test]
+fn a_version_that_one_get_has_passed_as_deleted_is_passed_by_the_next() {
+    needs(Rule::WriteBackTombstones, async |stage| {
+        let newest = stage.add().await;
+        let commits = stage.hold_for(newest.id, [B, C], "Commit");
+        drop(stage.client(WRITER).delete_version(KEY, newest.id));
+        stage.until_caught(&commits, 2).await?;
+        sleep(ms(50)).await;
+        stage.probe().await;
+        commits.release();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_get_finds_a_version_beneath_one_that_its_only_holder_in_reach_takes_for_current() {
+    needs(Rule::AskDeeper, async |stage| {
+        let _unaware = (leave_behind(&stage, A), stage.hold_rounds(C));
+        let (older, newer) = (stage.add_without(A).await, stage.add().await);
+        let _commit = stage.hold_for(newer.id, [C], "Commit");
+        stage.erase(newer.id).await;
+        let _cut = stage.cut(READER, [B]);
+        stage.until_current(Ok(Some(older.value))).await
+    });
+}
+
+#[test]
+fn a_get_that_misses_a_put_and_sees_a_later_delete_does_not_show_what_lies_beneath_both() {
+    needs(Rule::SecondLook, async |stage| {
+        let _unaware = leave_behind(&stage, B);
+        stage.add_without(B).await;
+        let (_beneath, current, top) = (stage.add().await, stage.add().await, stage.add().await);
+        stage.erase(top.id).await;
+        let replace = async {
+            stage.add_without(B).await;
+            stage.erase(current.id).await;
+        };
+        get_across(&stage, "Scan", replace).await
+    });
+}
+
+#[test]
+fn a_get_does_not_show_tags_that_a_version_got_after_it_ceased_to_be_current() {
+    needs(Rule::SecondLookAtChangedTags, async |stage| {
+        let _unaware = leave_behind(&stage, B);
+        stage.add_without(B).await;
+        let current = stage.add().await;
+        let cover_and_tag = async {
+            stage.add_without(B).await;
+            stage.client(WRITER).tag_version(KEY, Some(current.id)).await.expect("all is well");
+        };
+        get_across(&stage, "", cover_and_tag).await
+    });
+}
+
+#[test]
+fn a_failed_put_that_a_get_has_shown_is_on_two_disks_though_a_newer_one_lies_elsewhere() {
+    needs(Rule::ExactHolders, async |stage| {
+        let _rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        stage.add_without(C).await;
+        drop(stage.fail_put([A, C]).await);
+        drop(stage.fail_put([B, C]).await);
+        let (repair, late) = (stage.hold(READER, [B, C], "Pull"), stage.hold(READER, [A], ""));
+        let get = stage.client(READER).hanging_up_after(ms(500)).get(KEY);
+        stage.until_caught(&repair, 1).await?;
+        late.release();
+        get.await.ok();
+        drop(repair);
+        let _cut = stage.cut(READER, [B]);
+        until_nothing(async || stage.listed().await.err().map(|it| it.to_string())).await
+    });
+}
+
+#[test]
+fn a_get_does_not_wait_for_the_flush_of_a_newer_version() {
+    for is_beneath_a_tombstone in [false, true] {
+        holds_once_enabled(async move |stage| {
+            let current = stage.add().await;
+            if is_beneath_a_tombstone {
+                stage.erase(stage.add().await.id).await;
+            }
+            sleep(ms(200)).await;
+            for node in [A, B, C] {
+                stage.machine(node).drives()[0].stick_flushes(ms(900));
+            }
+            let put = stage.client(WRITER).put(KEY, 100);
+            sleep(ms(100)).await;
+            assert_eq!(stage.current().await, Ok(Some(current.value)));
+            assert_eq!(stage.requests_in_flight(), 1, "the put has been flushed");
+            stage.until_current(put.await.map(Some)).await
+        });
+    }
+}
