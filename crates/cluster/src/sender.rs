@@ -28,6 +28,13 @@ impl Sender {
         CURRENT.scope(self, requests)
     }
 
+    /// The present sender, who also counts as gone unless `is_wanted`. By the time that this is
+    /// asked, the node's map has the epoch in which the write has found its place.
+    pub fn only_while(is_wanted: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        let present = Self::current();
+        Self::new(move || is_wanted() && !present.as_ref().is_some_and(Self::has_left))
+    }
+
     /// `None` in a node's own work.
     pub fn current() -> Option<Self> {
         CURRENT.try_with(Self::clone).ok()

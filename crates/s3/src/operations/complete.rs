@@ -111,18 +111,20 @@ impl Operations {
             record.encode_with_annex(&Annex { tags: tags.clone(), layout })
         };
         let (Upload { bucket, key, id, .. }, etag) = (upload, manifest.etag());
-        self.spare_history(permit, key).await?;
-        let info = match precondition.condition() {
-            None => {
-                self.coordinator.complete_upload(bucket, key, *id, &parts, etag, metadata).await
-            }
-            Some(it) => {
-                self.coordinator
-                    .complete_upload_if(bucket, key, *id, &parts, etag, metadata, &it)
-                    .await
+        let sender = self.spare_history(permit, key).await?;
+        let complete = async {
+            match precondition.condition() {
+                None => {
+                    self.coordinator.complete_upload(bucket, key, *id, &parts, etag, metadata).await
+                }
+                Some(it) => {
+                    self.coordinator
+                        .complete_upload_if(bucket, key, *id, &parts, etag, metadata, &it)
+                        .await
+                }
             }
         };
-        Ok((info.or_s3_error()?, record.checksum))
+        Ok((sender.scope(complete).await.or_s3_error()?, record.checksum))
     }
 
     /// A client that lost the answer asks again, and must not be told that its upload is gone.

@@ -116,9 +116,7 @@ impl Operations {
     ) -> Outcome {
         let (bucket, address) = (permit.bucket(), self.address_to_change(permit, asked).await?);
         let Address { name, version_id } = address;
-        if version_id.is_none() {
-            self.spare_history(permit, name).await?;
-        }
+        let sender = self.spare_history(permit, name).await?;
         let is_ambiguous = &AtomicBool::new(false);
         let condition = precondition.condition().map(|holds| {
             move |object: Option<&ObjectInfo>| {
@@ -129,12 +127,16 @@ impl Operations {
             }
         });
         let coordinator = &self.coordinator;
-        let deleted = match (version_id, condition.as_ref().map(|it| it as &Condition<'_>)) {
-            (None, None) => coordinator.delete(bucket, name).await.map(Some),
-            (None, Some(it)) => Box::pin(coordinator.delete_if(bucket, name, it)).await.map(Some),
-            (Some(id), it) => Box::pin(coordinator.delete_version(bucket, name, id, it)).await,
+        let delete = async {
+            match (version_id, condition.as_ref().map(|it| it as &Condition<'_>)) {
+                (None, None) => coordinator.delete(bucket, name).await.map(Some),
+                (None, Some(it)) => {
+                    Box::pin(coordinator.delete_if(bucket, name, it)).await.map(Some)
+                }
+                (Some(id), it) => Box::pin(coordinator.delete_version(bucket, name, id, it)).await,
+            }
         };
-        let marker = match deleted {
+        let marker = match sender.scope(delete).await {
             Err(_) if is_ambiguous.load(Relaxed) => return Err(ambiguous_date()),
             deleted => deleted.or_s3_error()?.and_then(|it| it.marker),
         };

@@ -3,8 +3,8 @@
 //! **Invariant:** only an `owner` destroys or changes a version that is not current, and only a key
 //! with a right of its own reads one. That a bucket is public is not enough.
 
-use cairn_cluster::{Address, ByteRange, Error, Object, VersionId};
-use cairn_map::{Bucket, Right, Setting, Versioning};
+use cairn_cluster::{Address, ByteRange, Error, Object, Sender, VersionId};
+use cairn_map::{Bucket, ModeChanges, Right, Setting, Versioning};
 use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::header::X_AMZ_VERSION_ID;
@@ -115,37 +115,46 @@ impl Operations {
         Ok(())
     }
 
-    /// To be called before `name` is written or deleted. In a suspended bucket that replaces its null
-    /// version, even one that newer versions have made history.
-    pub(super) async fn spare_history(&self, permit: &Permit, name: &str) -> S3Result<()> {
+    /// The sender in whose scope `name` may be written or deleted. In a suspended bucket that replaces
+    /// its null version, even one that newer versions have made history.
+    pub(super) async fn spare_history(&self, permit: &Permit, name: &str) -> S3Result<Sender> {
+        let (coordinator, bucket) = (self.coordinator.clone(), permit.bucket());
+        let (id, is_owner) = (bucket.id, permit.is_granted(bucket, Right::Owner));
+        let mode = move || {
+            let map = coordinator.node().peek_map();
+            map.bucket(id).map(|it| (it.settings.versioning, it.mode_changes)).unwrap_or_default()
+        };
+        let (versioning, changes) = mode();
+        if versioning == Versioning::Suspended && !is_owner {
+            Box::pin(self.refuse_if_null_is_old(permit, name)).await?;
+        }
+        // A write takes the mode that its replicas are in, and this has judged only the node's. Until
+        // the second change of mode, no write can replace a version that is not current.
+        let is_judged = move |now: ModeChanges| now == changes || now.first == now.last;
+        Ok(Sender::only_while(move || is_owner || is_judged(mode().1)))
+    }
+
+    async fn refuse_if_null_is_old(&self, permit: &Permit, name: &str) -> S3Result<()> {
         let bucket = permit.bucket();
-        if self.versioning_now(bucket) != Versioning::Suspended
-            || permit.is_granted(bucket, Right::Owner)
-        {
+        let head = |version_id| {
+            let address = Address { name, version_id };
+            self.coordinator.get_ignoring_tags(bucket, address, ByteRange::Nothing.into())
+        };
+        let current = match head(None).await {
+            Err(Error::NoSuchKey) => VersionId::Null,
+            Err(Error::DeleteMarker { version_id, .. }) => version_id,
+            found => found.or_s3_error()?.info.version_id,
+        };
+        if current == VersionId::Null {
             return Ok(());
         }
-        Box::pin(async {
-            let head = |version_id| {
-                let address = Address { name, version_id };
-                self.coordinator.get_ignoring_tags(bucket, address, ByteRange::Nothing.into())
-            };
-            let current = match head(None).await {
-                Err(Error::NoSuchKey) => VersionId::Null,
-                Err(Error::DeleteMarker { version_id, .. }) => version_id,
-                found => found.or_s3_error()?.info.version_id,
-            };
-            if current == VersionId::Null {
-                return Ok(());
-            }
-            match head(Some(VersionId::Null)).await.map(drop) {
-                Err(Error::NoSuchVersion | Error::DeleteMarker { .. }) => return Ok(()),
-                found => found.or_s3_error()?,
-            }
-            let purpose = "replace this object's old null version, as a write does while versioning \
-                           is suspended; have an owner enable versioning, or delete that version";
-            permit.require(&self.coordinator, bucket, Right::Owner, purpose).await
-        })
-        .await
+        match head(Some(VersionId::Null)).await.map(drop) {
+            Err(Error::NoSuchVersion | Error::DeleteMarker { .. }) => return Ok(()),
+            found => found.or_s3_error()?,
+        }
+        let purpose = "replace this object's old null version, as a write does while versioning is \
+                       suspended; have an owner enable versioning, or delete that version";
+        permit.require(&self.coordinator, bucket, Right::Owner, purpose).await
     }
 
     /// By this node's map, which may be newer than the one that a request was admitted by.
