@@ -21,6 +21,8 @@ sealing might double their rate; I did not try it.
 
 ## Chained commits against a barrier for every edge
 
+The barrier mode has since been deleted. Commit 800fa047 has it, as `Config::barriers`.
+
 One disk on the `hdd` profile, 10% full, objects of 4 to 32 KiB, Poisson arrivals for 300 s, no cache
 of objects. Times are p50 / p99 in ms. The barrier mode writes chunks, their record and a write
 pointer, with a flush after each.

@@ -12,9 +12,8 @@ const MIB: u32 = 1024 * KIB;
 /// One copy of the superblock. An area has two.
 pub const COPY_BYTES: usize = 4096;
 pub const AREA_BYTES: usize = 2 * COPY_BYTES;
-/// Where `Config::barriers` keeps its write pointer.
-pub const SPARE_OFFSET: u64 = AREA_BYTES as u64;
-pub const SIGNPOST_OFFSET: u64 = SPARE_OFFSET + COPY_BYTES as u64;
+/// The room of one copy before it is unused.
+pub const SIGNPOST_OFFSET: u64 = (AREA_BYTES + COPY_BYTES) as u64;
 pub const FIRST_EXTENT_OFFSET: u64 = 2 * AREA_BYTES as u64;
 /// What of a disk is not extents.
 pub const OVERHEAD_BYTES: u64 = FIRST_EXTENT_OFFSET + AREA_BYTES as u64;

@@ -24,19 +24,16 @@ struct Load {
 }
 
 pub fn run(subject: Subject) -> Result<()> {
-    println!("Chained commits against barriers: hdd profile, 10% full, 4 to 32 KiB");
-    for barriers in [false, true] {
-        println!("  {}", if barriers { "barriers" } else { "chained" });
-        commits(subject, Config { barriers, ..Config::default() })?;
-    }
+    println!("Commits: hdd profile, 10% full, 4 to 32 KiB");
+    commits(subject)?;
     println!("Garbage collection policies: hdd profile, aged at 85% live, 20 to 40 KiB");
     compare_policies(|policy, skew| gc(subject, policy, skew))
 }
 
-fn commits(subject: Subject, config: Config) -> Result<()> {
+fn commits(subject: Subject) -> Result<()> {
     let disk = subject.disk(subject.hard_disk());
     disk.block_on(async {
-        let store = subject.format(&disk, config).await?;
+        let store = subject.format(&disk, Config::default()).await?;
         let mut population =
             Population::fill(&store, subject.bytes(10), 4 * KIB..32 * KIB, Skew::Uniform).await?;
         for (gets, puts) in [(0.0, 1.0), (25.0, 17.0), (50.0, 33.0), (75.0, 50.0), (100.0, 67.0)] {

@@ -37,8 +37,7 @@ enum Section {
     Throughput,
     /// Bytes written per byte put at 85% live, for each garbage collection policy.
     Amplification(Subject),
-    /// Latency on a hard disk: chained commits against barriers, and each garbage collection
-    /// policy.
+    /// Latency on a hard disk: of commits, and under each garbage collection policy.
     HardDisk(Subject),
     /// Memory and restart with 5 million objects. Needs 4 GB of disk.
     Index,

@@ -15,7 +15,6 @@ pub use self::replay::{Replayed, replay};
 use crate::block::CHECKSUM_BYTES;
 use crate::chunk::{Chunk, Slot};
 use crate::extent::Role;
-use crate::geometry::SPARE_OFFSET;
 use crate::medium::Medium;
 use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
@@ -61,7 +60,6 @@ pub struct Log {
     /// And since the disk was opened.
     pub written_bytes: u64,
     batch_bytes: u32,
-    barriers: bool,
 }
 
 impl Log {
@@ -80,7 +78,6 @@ impl Log {
             grown_bytes: 0,
             written_bytes: 0,
             batch_bytes: config.batch_bytes,
-            barriers: config.barriers,
         }
     }
 
@@ -260,17 +257,8 @@ impl Log {
         let chain = frame.encode(&mut batch, salt, place);
         batch.resize(written_bytes as usize);
 
-        let written = if self.barriers {
-            write_with_barriers(medium, place, batch)
-        } else {
-            medium.write(
-                place,
-                batch.freeze(),
-                Priority::Foreground,
-                Activity::Commit,
-                Dependency::NONE,
-            )
-        };
+        let (batch, priority) = (batch.freeze(), Priority::Foreground);
+        let written = medium.write(place, batch, priority, Activity::Commit, Dependency::NONE);
         let earlier = medium.scheduler.edge(Edge::BatchBeforeBatch, self.dependency());
         medium.scheduler.keep(open.dependency, &[earlier, written]);
         while let Some((_, promise)) =
@@ -287,23 +275,4 @@ impl Log {
         self.position =
             Position { place: place.plus(padded), sequence: sequence + 1, chain, ..self.position };
     }
-}
-
-/// See [`Config::barriers`].
-fn write_with_barriers<R>(medium: &mut Medium<R>, place: Place, batch: Buffer) -> Dependency {
-    let sector_bytes = medium.geometry.sector_bytes;
-    let mut contents = batch.freeze();
-    let frame = contents.split_to(sector_bytes as usize);
-    let mut after = Dependency::NONE;
-    if !contents.is_empty() {
-        after = medium.write(
-            place.plus(sector_bytes),
-            contents,
-            Priority::Foreground,
-            Activity::Commit,
-            after,
-        );
-    }
-    after = medium.write(place, frame.clone(), Priority::Foreground, Activity::Commit, after);
-    medium.scheduler.write(SPARE_OFFSET, frame, Priority::Foreground, Activity::Commit, after)
 }
