@@ -109,7 +109,7 @@ impl FlushNotes {
         while let Some(saving) = counts {
             let outcome = self.archive.save_flush_counts(Vec::from_iter(saving)).await;
             let mut state = self.state.lock();
-            let Save { counts: saved, waiters } = state.running.take().unwrap_or_default();
+            let Save { counts: saved, waiters } = state.running.take().expect("this task began it");
             if outcome.is_ok() {
                 state.saved = saved;
             }
@@ -123,6 +123,7 @@ impl FlushNotes {
 impl State {
     /// What to save now, if anybody waits.
     fn begin_next(&mut self) -> Option<Counts> {
+        assert!(self.running.is_none(), "an older save could land after this one");
         let waiters = std::mem::take(&mut self.next.waiters);
         self.running =
             (!waiters.is_empty()).then(|| Save { counts: self.next.counts.clone(), waiters });

@@ -25,6 +25,7 @@ use crate::jobs::Blocker;
 use crate::message::{Answer, Question};
 use crate::upkeep::Host;
 use crate::upkeep::disk::Slot;
+use crate::upkeep::host::Phase;
 use crate::{Instant, NodeReport, OperationError, ProposeError, Trust};
 
 /// How many nodes or disks a message names.
@@ -42,6 +43,9 @@ impl Host {
     }
 
     pub(in crate::upkeep) fn set_trust(&self, trust: Trust) {
+        let has_begun_to_wait = trust.waits() && !self.trust().waits();
+        let is_running = self.phase.read(|phase| *phase == Phase::Running);
+        assert!(!(has_begun_to_wait && is_running), "it must decide before any disk is opened");
         self.guard.abstains.store(!matches!(trust, Trust::Believed(_)), SeqCst);
         self.trust.update(|it| *it = trust);
     }
