@@ -207,6 +207,31 @@ impl Catalog {
         self.revive_for(Map::has_had_doubts, is_given_up).await.map(drop)
     }
 
+    /// The same for a disk that has gone back, and whose stamp was `raised_at` that epoch. It may have
+    /// gone back with its memory, and taken a put with the members of that time. If those still have
+    /// their seats, the partition falls into doubt. If not, this may be the last copy.
+    pub async fn revive_reseated(&self, raised_at: Epoch) -> Result<(), Error> {
+        let is_reseated = |map: &Map, key: &[u8], stat: &Stat| {
+            let since = raised_at.max(Epoch(stat.version.born_in()));
+            let partition = || key::partition(map, key).and_then(|id| map.partition(id));
+            key::may_revive_its_bucket(map, key, stat)
+                && partition().is_some_and(|it| it.seated_at > since)
+        };
+        self.revive_for(|_| true, is_reseated).await.map(drop)
+    }
+
+    /// Whether the disk has an object of any removed bucket.
+    pub async fn has_removed_objects(&self) -> Result<bool, Error> {
+        let (map, no_names) = (self.node.map(), BTreeSet::new());
+        let is_object = |key: &Key, stat: &Stat| key::may_revive_its_bucket(&map, key, stat);
+        for &bucket in map.removed_buckets() {
+            if self.revival_if(&no_names, bucket, is_object).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Looks for keys that `is_wanted` only in a map that `may_want_any`.
     async fn revive_for(
         &self,

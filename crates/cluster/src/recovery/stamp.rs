@@ -24,6 +24,8 @@ pub(crate) struct Stamp {
     /// that is later. The epoch alone would not do, as a restored registry may have come as far by
     /// another way.
     pub seen: Landmark,
+    /// The epoch in which it was last raised before this opening. The disk had not gone back then.
+    pub raised_at: Epoch,
     /// Since when the disk has noted each partition that it leaves. An earlier release did not.
     notes_since: OnceLock<Epoch>,
     /// Whether it was last raised, before this opening, by a release that notes [acceptances](notes::Heard).
@@ -40,7 +42,8 @@ impl Stamp {
         let seen = std::cmp::max_by_key(DiskVow::read(store).await?, landmark, |it| it.epoch);
         let notes_since = notes_floors_since.map(OnceLock::from).unwrap_or_default();
         let (count, admitted_under) = (Mutex::new(count), Epoch(0));
-        Ok(Self { count, seen, notes_since, notes_acceptances, admitted_under })
+        let raised_at = landmark.epoch;
+        Ok(Self { count, seen, raised_at, notes_since, notes_acceptances, admitted_under })
     }
 
     /// Whether an earlier release may have run the disk after `epoch` began.

@@ -213,8 +213,7 @@ impl Rounds<'_> {
         synced.iter().for_each(|synced| trace(id, synced));
         self.inherit_floors(map, &synced).await?;
         self.note_as_kept(map, &synced).await;
-        let (stamp, opened_at) =
-            (self.disk.raise_stamp(&host.node).await.ok()?, self.disk.opened_at);
+        let (stamp, opened_at) = (self.disk.raise_stamp(host).await.ok()?, self.disk.opened_at);
         let count = synced.len();
         let record = map.record_round(map.disk(id)?, opened_at, stamp, synced);
         let verdicts = host.persist(|| host.follower().propose_each(record.clone()));

@@ -874,9 +874,20 @@ fn former_members_that_are_turned_back_with_their_memory_keep_a_put_into_a_remov
     });
 }
 
+/// How machines that were turned back hear of the removal.
+#[derive(Clone, Copy, PartialEq)]
+enum News {
+    FromTheRegistry,
+    AfterAPowerCut,
+    /// Long before they reach the registry.
+    FromPeers,
+    /// The floor has passed the epoch of their put by then.
+    AfterASeal,
+}
+
 /// The registry is told of the move that C would have seen, and given the reports that all would have sent.
-/// B may lose the put again before it hears of the removal.
-async fn put_after_a_move(stage: &Stage, b_loses_it: bool) -> Played {
+/// The `losers` lose the put again before they hear of the removal.
+async fn put_after_a_move(stage: &Stage, losers: &[NodeId], news: News) -> Played {
     stage.client(WRITER).delete(KEY).await.expect("all is well");
     stage.add_newcomer().await?;
     stage.until_whole().await?;
@@ -887,7 +898,8 @@ async fn put_after_a_move(stage: &Stage, b_loses_it: bool) -> Played {
     sleep(stage.layout.upkeep.seal_every * 8).await;
     stage.until_whole().await?;
     stage.let_reports_pass().await;
-    let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER, D]));
+    let apart = [A, B, C, READER].map(|node| stage.cut(node, [WRITER, D]));
+    let unchecked = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY]));
     let (partition, from, to) = (PARTITION, stage.disk(C).id, stage.disk(D));
     let began = propose(stage, Change::StartMove { partition, from, to: to.id }).await;
     let sources = [A, B, C].iter().map(|&node| stage.disk(node).id).collect();
@@ -896,28 +908,73 @@ async fn put_after_a_move(stage: &Stage, b_loses_it: bool) -> Played {
     propose(stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
     let closing = propose(stage, Change::CloseBucket { bucket: bucket.id }).await;
     propose(stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
+    if news == News::AfterASeal {
+        stage_a_later_floor(stage).await;
+    }
     [A, B, C].into_iter().for_each(|node| stage_a_later_report(stage, node));
-    let image = stage.snapshot(B);
+    let images = Vec::from_iter(losers.iter().map(|&node| (node, stage.snapshot(node))));
     let value = client.put(KEY, 100).await.expect("puts need no registry");
-    if b_loses_it {
-        stage.roll_back(B, 0, image);
-        stage.machine(B).start();
+    if losers.len() > 1 {
+        // The third must have flushed it too.
+        sleep(ms(100)).await;
+    }
+    for (node, image) in images {
+        stage.roll_back(node, 0, image);
+        stage.machine(node).start();
+    }
+    if news == News::AfterAPowerCut {
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
     }
     drop(apart);
+    if news == News::FromPeers {
+        stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 100).await.ok();
+        sleep(stage.layout.config.sweep_every * 2).await;
+    }
+    drop(unchecked);
     expect_revival(stage, bucket.id, value).await?;
     expect_only_errors_and_remove(stage, bucket.id, A).await
 }
 
 #[test]
 fn they_keep_that_put_if_one_of_them_had_moved_out() {
-    holds(async |stage| put_after_a_move(&stage, false).await);
+    holds(async |stage| put_after_a_move(&stage, &[], News::FromTheRegistry).await);
 }
 
-/// One member is left with it, which looks like one that has only missed a delete.
+/// One member is left with it. Unlike one that has only missed a delete, it has gone back.
 #[test]
-#[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_they_lose_that_put_if_one_had_moved_out_and_another_loses_its_copy() {
-    holds(async |stage| put_after_a_move(&stage, true).await);
+fn they_keep_that_put_if_one_had_moved_out_and_another_loses_its_copy() {
+    for news in [News::FromTheRegistry, News::AfterAPowerCut, News::AfterASeal] {
+        holds(async move |stage| put_after_a_move(&stage, &[B], news).await);
+    }
+}
+
+#[test]
+fn they_keep_that_put_if_its_last_copy_is_on_a_member() {
+    for news in [News::FromTheRegistry, News::FromPeers, News::AfterASeal] {
+        holds(async move |stage| put_after_a_move(&stage, &[B, C], news).await);
+    }
+}
+
+#[test]
+fn they_keep_that_put_if_its_last_copy_is_on_the_one_that_had_moved_out() {
+    for news in [News::FromTheRegistry, News::FromPeers, News::AfterASeal] {
+        holds(async move |stage| put_after_a_move(&stage, &[A, B], news).await);
+    }
+}
+
+/// As if A and B had settled a seal with D, and were then turned back to where they are.
+async fn stage_a_later_floor(stage: &Stage) {
+    let (partition, seal) = (PARTITION, stage.map().epoch());
+    let began = propose(stage, Change::Seal { partition, seal }).await;
+    for node in [A, B, D] {
+        let peers = [A, B, D].into_iter().filter(|&it| it != node);
+        let sources = peers.map(|it| stage.disk(it).id).collect();
+        let synced = vec![Synced { partition, began, sources, grade: Grade::Synced, seal }];
+        let Disk { id: disk, opened_at, stamp, .. } = stage.disk(node);
+        let stamp = stamp + u64::from(node != D);
+        propose(stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
+    }
+    assert_eq!(stage.map().partition(partition).expect("it is placed").floor, seal);
 }
 
 /// As if `node` had gone on, and was then turned back to where it is.
@@ -956,6 +1013,53 @@ async fn remove_after_a_put_to_c(stage: &Stage, is_lost: bool) -> Played {
 #[test]
 fn a_member_that_was_cut_off_after_a_put_and_declared_lost_revives_no_bucket() {
     holds(async |stage| remove_after_a_put_to_c(&stage, true).await);
+}
+
+/// Nothing shows whether it missed a delete, or went back and took the put afterwards.
+#[test]
+fn a_lost_disk_keeps_its_object_of_a_removed_bucket_and_says_how_to_export_it() {
+    holds(async |stage| {
+        let name = key::object(&*create(&stage).await, KEY).expect("it is short");
+        let drive = stage.drive(&stage.disk(C));
+        remove_after_a_put_to_c(&stage, true).await?;
+        let host = stage.machine(C).host().expect("it runs");
+        let says_so =
+            || host.disks().into_iter().any(|it| it.1.to_string().contains("export them"));
+        until("it names the remedy", says_so).await?;
+        assert!(drive.contents().autopsy().stat(&name).is_some_and(|it| it.object.is_some()));
+        Ok(())
+    });
+}
+
+/// D takes C's seat after the put. A then misses the delete and the removal, or is restored to before them.
+#[test]
+fn an_earlier_move_does_not_have_one_member_revive_a_bucket() {
+    for is_restored in [false, true] {
+        holds(async move |stage| {
+            let bucket = create(&stage).await;
+            put_into(&stage, &bucket).await;
+            stage.add_newcomer().await?;
+            stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+            stage.until_whole().await?;
+            stage.raise_the_floor().await?;
+            let image = stage.snapshot(A);
+            if !is_restored {
+                stage.machine(A).crash(Crash::Power);
+            }
+            let client = stage.client(WRITER).in_bucket(bucket.clone());
+            client.delete(KEY).await.expect("two members are well");
+            client.remove_bucket().await.expect("it is empty");
+            if is_restored {
+                stage.let_reports_pass().await;
+                stage.roll_back(A, 0, image);
+            }
+            stage.machine(A).start();
+            stage.until_whole().await?;
+            sleep(stage.layout.config.sweep_every * 2).await;
+            assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
+            Ok(())
+        });
+    }
 }
 
 #[test]

@@ -129,6 +129,8 @@ impl HandOver<'_> {
 
     /// Whether an object that a settled member lacks below the floor may be one of those, and nothing
     /// shows that it has been deleted or replaced since. Tags that were kept apart go with it.
+    ///
+    /// A removal gives up a bucket's objects too, as floors rise without a look at them until it is back.
     pub(super) async fn may_have_been_given_up(
         &self,
         route: &Route,
@@ -136,8 +138,10 @@ impl HandOver<'_> {
         ours: Stat,
         theirs: Option<Stat>,
     ) -> bool {
-        let births = self.given_up(&self.host.node.map(), route.partition);
-        births.is_some_and(|it| it.contains(&Epoch(ours.version.born_in())))
+        let (map, born) = (self.host.node.map(), Epoch(ours.version.born_in()));
+        let bucket = key::bucket_of(key).and_then(|id| map.bucket(id));
+        let was_removed = bucket.is_some_and(|it| it.in_doubt && born < it.opened_at);
+        (was_removed || self.given_up(&map, route.partition).is_some_and(|it| it.contains(&born)))
             && key::can_be_given_up(key)
             && ours.object.is_some()
             && theirs.is_none_or(|it| !is_later_conditional(it.version, ours.version))
