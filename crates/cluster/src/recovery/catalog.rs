@@ -213,9 +213,8 @@ impl Catalog {
     pub async fn revive_reseated(&self, raised_at: Epoch) -> Result<(), Error> {
         let is_reseated = |map: &Map, key: &[u8], stat: &Stat| {
             let since = raised_at.max(Epoch(stat.version.born_in()));
-            let partition = || key::partition(map, key).and_then(|id| map.partition(id));
             key::may_revive_its_bucket(map, key, stat)
-                && partition().is_some_and(|it| it.seated_at > since)
+                && key::is_reseated_since(map, key, since)
         };
         self.revive_for(|_| true, is_reseated).await.map(drop)
     }

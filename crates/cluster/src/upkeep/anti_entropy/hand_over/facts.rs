@@ -130,7 +130,8 @@ impl HandOver<'_> {
     /// Whether an object that a settled member lacks below the floor may be one of those, and nothing
     /// shows that it has been deleted or replaced since. Tags that were kept apart go with it.
     ///
-    /// A removal gives up a bucket's objects too, as floors rise without a look at them until it is back.
+    /// So is an object that may have [revived its bucket](crate::recovery::Catalog::revive_reseated) after
+    /// a move. Floors rose without a look at it while the bucket was removed.
     pub(super) async fn may_have_been_given_up(
         &self,
         route: &Route,
@@ -140,7 +141,7 @@ impl HandOver<'_> {
     ) -> bool {
         let (map, born) = (self.host.node.map(), Epoch(ours.version.born_in()));
         let bucket = key::bucket_of(key).and_then(|id| map.bucket(id));
-        let was_removed = bucket.is_some_and(|it| it.in_doubt && born < it.opened_at);
+        let was_removed = bucket.is_some_and(|it| it.in_doubt && born < it.opened_at) && key::is_reseated_since(&map, key, born);
         (was_removed || self.given_up(&map, route.partition).is_some_and(|it| it.contains(&born)))
             && key::can_be_given_up(key)
             && ours.object.is_some()
