@@ -9,7 +9,7 @@ Each proof gives two runs that look alike. Three questions were put to each:
 2. Is it the test's run, or only one like it?
 3. Could Cairn give an error in both? That is the rule where two runs look alike, so a proof must show that an error breaks a promise, or that no request is left to fail.
 
-**Nine proofs stand, one of them with an added step. The tenth, of the put into a removed bucket, covers only half of its tests. Both now pass, and a narrower form of that bug is open.**
+**Nine proofs stand, one of them with an added step. The tenth, of the put into a removed bucket, covers only half of its tests. Both now pass, and a narrower form of that bug [was closed later](one-copy-in-a-removed-bucket.md).**
 
 | Row | The run that looks the same | Why an error in both is no cure | Verdict |
 |---|---|---|---|
@@ -53,3 +53,21 @@ The date cannot be recovered, as the study says. But the harm is a false 304, an
 
 It would have to be every cluster of 0.1.0 too, since that release left no trace of having been upgraded. And it would be for ever: a wrong clock can give any date, so no day comes on which the unknown one has surely passed.
 Only an operator's word that the clocks were never ahead could end it, and that is the assumption on which the row rests today. So this would take `If-Modified-Since` and `If-Unmodified-Since` from all existing users, and prove nothing more. It was not built.
+
+## Members and registry that went back with their memory
+
+A later reader, who wrote neither, put the same three questions to [this proof](histories-that-both-wrote.md#what-stays) and to
+`known_issue_a_put_is_undone_if_its_members_and_the_registry_went_back_with_their_memory`. Nothing was run.
+
+**The issue cannot be closed in general, but that takes another pair of runs. For the test's own run the argument weighs a price, and is no proof.**
+
+1. **The two runs look alike**, with one added step. In the first, C may have copied the first put before it took the second, so a compaction must have erased that copy.
+2. **They are not the test's run**, in which all three members were replaced. But that has a twin too: the members took their put just before the snapshot, and the successors' put is the later one. So no order is right in both.
+3. **An error in both is possible there.** The proof says that it would be due whenever a member has missed a write. But its lost history has a round and a seal, and the test's has a `declare-lost`.
+   So a disk returns with epochs that the registry lacks, and nothing is merged before `rebuild-registry`. Errors after a rebuild break no promise. Cairn could take each disk that has served under the restored registry
+   for one that has written after the parting. The price is a diverged disk after such a restore even if nothing was written. That was not built.
+
+The pair that does prove it has no change of the map. C is on record as behind, but still gets writes.
+In one run, all three flush put Y, and C is cut off. A, B, the registry and the coordinator go back to before Y, and A and B take put X, whose version happens to sort below that of Y.
+In the other nothing is restored. Y is sent at the same time as X, and reaches only C before its coordinator dies. Let it die in the first run too.
+When C returns, Y wins in both. That is right in the second run, and undoes X in the first. An error would need an operator after one cut and one crash, against promise P6. No test has this run.

@@ -1,6 +1,6 @@
 # An old disk removes a bucket that has come back, with what was written to it since
 
-Kind: lost data. Status: partly fixed. Found by: not recorded.
+Kind: lost data. Status: fixed. Found by: not recorded.
 
 ## How it showed
 
@@ -117,9 +117,7 @@ Both tests also demand that the bucket gives only errors, and can be removed aga
 
 ## What is left
 
-The put is still lost if at most one present member has it, and no lost disk that missed an acceptance. That takes two of the three that had moved out, or one that had and another that loses its copy. The test of the second is
-`known_issue_they_lose_that_put_if_one_had_moved_out_and_another_loses_its_copy`. The first was found by reading.
-The one member that is left looks like one that has only missed a delete. Disks that have moved out are not asked, and do not ask each other.
+The put was still lost if at most one present member had it. [A disk that has gone back past a move now revives the bucket by itself](../one-copy-in-a-removed-bucket.md), and that entry has the limits.
 
 Two wider fixes were tried earlier, and undone.
 

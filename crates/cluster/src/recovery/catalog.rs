@@ -213,8 +213,7 @@ impl Catalog {
     pub async fn revive_reseated(&self, raised_at: Epoch) -> Result<(), Error> {
         let is_reseated = |map: &Map, key: &[u8], stat: &Stat| {
             let since = raised_at.max(Epoch(stat.version.born_in()));
-            key::may_revive_its_bucket(map, key, stat)
-                && key::is_reseated_since(map, key, since)
+            key::may_revive_its_bucket(map, key, stat) && key::is_reseated_since(map, key, since)
         };
         self.revive_for(|_| true, is_reseated).await.map(drop)
     }

@@ -879,8 +879,8 @@ fn former_members_that_are_turned_back_with_their_memory_keep_a_put_into_a_remov
 enum News {
     FromTheRegistry,
     AfterAPowerCut,
-    /// Long before they reach the registry.
-    FromPeers,
+    /// They follow the map for a while before they read their own reports.
+    BeforeTheirReports,
     /// The floor has passed the epoch of their put by then.
     AfterASeal,
 }
@@ -898,8 +898,7 @@ async fn put_after_a_move(stage: &Stage, losers: &[NodeId], news: News) -> Playe
     sleep(stage.layout.upkeep.seal_every * 8).await;
     stage.until_whole().await?;
     stage.let_reports_pass().await;
-    let apart = [A, B, C, READER].map(|node| stage.cut(node, [WRITER, D]));
-    let unchecked = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY]));
+    let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER, D]));
     let (partition, from, to) = (PARTITION, stage.disk(C).id, stage.disk(D));
     let began = propose(stage, Change::StartMove { partition, from, to: to.id }).await;
     let sources = [A, B, C].iter().map(|&node| stage.disk(node).id).collect();
@@ -925,9 +924,13 @@ async fn put_after_a_move(stage: &Stage, losers: &[NodeId], news: News) -> Playe
     if news == News::AfterAPowerCut {
         [A, B, C].into_iter().for_each(|node| stage.restart(node));
     }
+    let is_late = |node: &NodeId| news == News::BeforeTheirReports && !losers.contains(node);
+    let hold_reports = |node| stage.hold(node, [REGISTRY], "Reports");
+    let unchecked = Vec::from_iter([A, B, C].into_iter().filter(is_late).map(hold_reports));
     drop(apart);
-    if news == News::FromPeers {
-        stage.client(WRITER).hanging_up_after(ms(500)).put(KEY, 100).await.ok();
+    if !unchecked.is_empty() {
+        // So that A makes a round, which raises its stamp.
+        propose(stage, Change::MarkBehind { disk: stage.disk(A).id, partition }).await;
         sleep(stage.layout.config.sweep_every * 2).await;
     }
     drop(unchecked);
@@ -950,14 +953,14 @@ fn they_keep_that_put_if_one_had_moved_out_and_another_loses_its_copy() {
 
 #[test]
 fn they_keep_that_put_if_its_last_copy_is_on_a_member() {
-    for news in [News::FromTheRegistry, News::FromPeers, News::AfterASeal] {
+    for news in [News::FromTheRegistry, News::BeforeTheirReports, News::AfterASeal] {
         holds(async move |stage| put_after_a_move(&stage, &[B, C], news).await);
     }
 }
 
 #[test]
 fn they_keep_that_put_if_its_last_copy_is_on_the_one_that_had_moved_out() {
-    for news in [News::FromTheRegistry, News::FromPeers, News::AfterASeal] {
+    for news in [News::FromTheRegistry, News::BeforeTheirReports, News::AfterASeal] {
         holds(async move |stage| put_after_a_move(&stage, &[A, B], news).await);
     }
 }

@@ -141,7 +141,8 @@ impl HandOver<'_> {
     ) -> bool {
         let (map, born) = (self.host.node.map(), Epoch(ours.version.born_in()));
         let bucket = key::bucket_of(key).and_then(|id| map.bucket(id));
-        let was_removed = bucket.is_some_and(|it| it.in_doubt && born < it.opened_at) && key::is_reseated_since(&map, key, born);
+        let was_removed = bucket.is_some_and(|it| it.in_doubt && born < it.opened_at)
+            && key::is_reseated_since(&map, key, born);
         (was_removed || self.given_up(&map, route.partition).is_some_and(|it| it.contains(&born)))
             && key::can_be_given_up(key)
             && ours.object.is_some()
