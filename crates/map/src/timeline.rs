@@ -50,6 +50,18 @@ impl Timeline {
         Some(block[(epoch.0 % Self::BLOCK_EPOCHS) as usize]).filter(|&digest| digest != 0)
     }
 
+    /// This history up to `landmark`, if a digest shows that it came through that.
+    pub(crate) fn up_to(&self, landmark: Landmark) -> Option<Self> {
+        let last = landmark.epoch;
+        self.digest(last).filter(|&it| it == landmark.digest_bits() as u32)?;
+        let mut digests: OrdMap<Epoch, DigestBlock> =
+            self.digests.range(..=last).map(|(&first, &block)| (first, block)).collect();
+        digests[&Self::block_of(last)][(last.0 % Self::BLOCK_EPOCHS) as usize + 1..].fill(0);
+        let skips = self.skips.iter().filter(|it| it.start <= last).cloned().collect();
+        let openings = self.openings.clone().into_iter().filter(|(_, it)| it.epoch <= last);
+        Some(Self { last, skips, digests, openings: openings.collect() })
+    }
+
     /// The skip that `epoch` lies in, if any.
     pub fn skip_over(&self, epoch: Epoch) -> Option<&Range<Epoch>> {
         self.skips.iter().find(|skip| skip.contains(&epoch))

@@ -283,13 +283,18 @@ fn a_lost_history_that_has_leapt_too_undoes_no_put() {
     }
 }
 
-async fn outlive_a_rebuilt_history(stage: Stage, word: Word) -> Played {
-    let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+/// Gives a backup from before the rebuild.
+async fn put_in_a_rebuilt_history(stage: &Stage) -> Result<Backup, Violation> {
+    let backup = Backup::with_drives_of(stage, &[B, C]).await;
     stage.registry.restore(State::default());
     stage.order(REBUILD).await?;
     stage.until_whole().await?;
-    put_much_later(&stage).await?;
-    backup.restore(&stage);
+    put_much_later(stage).await?;
+    Ok(backup)
+}
+
+async fn outlive_a_rebuilt_history(stage: Stage, word: Word) -> Played {
+    put_in_a_rebuilt_history(&stage).await?.restore(&stage);
     go_on_without_a(&stage, word).await?;
     expect_to_outlast_the_return(&stage, A, put_at_once(&stage).await?).await
 }
@@ -695,14 +700,9 @@ fn disks_of_an_earlier_release_are_admitted_and_keep_a_timeline_from_their_first
 }
 
 #[test]
-#[should_panic(expected = "all say: the cluster went back on a later put")]
-fn known_issue_a_lost_history_undoes_a_put_if_its_disk_has_not_opened_since_the_upgrade() {
+fn a_lost_history_undoes_no_put_if_its_disk_has_not_opened_since_the_upgrade() {
     holds_uncached(async |stage| {
-        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
-        stage.registry.restore(State::default());
-        stage.order(REBUILD).await?;
-        stage.until_whole().await?;
-        put_much_later(&stage).await?;
+        let backup = put_in_a_rebuilt_history(&stage).await?;
         forget_timeline(&stage, A).await;
         backup.restore(&stage);
         go_on_without_a(&stage, Word::DeclareLost).await?;
@@ -710,33 +710,66 @@ fn known_issue_a_lost_history_undoes_a_put_if_its_disk_has_not_opened_since_the_
     });
 }
 
+/// The registry is rebuilt from the map of A. If A is admitted, its writes must be on record.
 #[test]
-#[should_panic(expected = "all say: the cluster went back on a later put")]
-fn known_issue_a_lost_history_undoes_a_put_if_both_copies_of_its_disks_stamp_have_rotted() {
+fn a_disk_that_has_not_opened_since_the_upgrade_keeps_the_other_side_out() {
+    holds_uncached(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        put_much_later(&stage).await?;
+        let (kept, with_memory) = (value(&stage).await, backup.registry.clone());
+        stage.let_reports_pass().await;
+        forget_timeline(&stage, A).await;
+        backup.restore_only(&stage, &FOUNDERS[1..]);
+        stage.registry.turn_back(with_memory);
+        start(&stage, [B, C, WRITER, READER]);
+        let later = put_at_once(&stage).await?;
+        stage.machine(A).start();
+        rebuild(&stage, REBUILD).await?;
+        // The map that A had saved may end just before its disk's last epoch.
+        let is_admitted = trace::counted("disk-without-timeline") == 0;
+        expect_divergence(&stage, if is_admitted { &[B, C] } else { &[A] }).await?;
+        for (node, value) in [(A, kept), (B, later)] {
+            assert_eq!(exported(&stage, node), Some(value.bytes(0..value.size_bytes).to_vec()));
+        }
+        give_up_the_diverged(&stage).await?;
+        // The operator puts it back from the export.
+        expect_service(&stage, put_at_once(&stage).await?).await
+    });
+}
+
+#[test]
+fn a_lost_history_undoes_no_put_if_both_copies_of_its_disks_stamp_or_timeline_have_rotted() {
     let with_small_leaves = |layout: &mut Layout| {
         (layout.store.leaf_bytes, layout.store.memtable_bytes) = (256, 500);
         layout.config.cache_bytes = 0;
     };
-    holds_with(with_small_leaves, async |stage| {
-        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
-        stage.registry.restore(State::default());
-        stage.order(REBUILD).await?;
-        stage.until_whole().await?;
-        put_much_later(&stage).await?;
-        // These push the stamp out of the log, and into a leaf.
-        for nth in 0..40 {
-            stage.client(WRITER).put(&format!("b{nth:02}"), 10).await.expect("all are well");
-        }
-        stage.machine(A).crash(Crash::Power);
-        rot_a_leaf_at_a(&stage, "stamp");
-        backup.restore(&stage);
-        go_on_without_a(&stage, Word::DeclareLost).await?;
-        let later = put_at_once(&stage).await?;
-        stage.machine(A).start();
-        stage.registry.restore(State::default());
-        rebuild(&stage, REBUILD).await?;
-        expect_to_stay(&stage, later).await
-    });
+    for (note, is_registry_lost) in
+        [("stamp", true), ("stamp", false), ("timeline/", true), ("vow", true), ("vow", false)]
+    {
+        holds_with(with_small_leaves, async move |stage| {
+            let backup = put_in_a_rebuilt_history(&stage).await?;
+            // These push the notes out of the log, and into a leaf.
+            for nth in 0..40 {
+                stage.client(WRITER).put(&format!("b{nth:02}"), 10).await.expect("all are well");
+            }
+            stage.machine(A).crash(Crash::Power);
+            rot_a_leaf_at_a(&stage, note);
+            backup.restore(&stage);
+            go_on_without_a(&stage, Word::DeclareLost).await?;
+            let (later, before) = (put_at_once(&stage).await?, exported(&stage, A));
+            stage.machine(A).start();
+            match is_registry_lost {
+                true => stage.registry.restore(State::default()),
+                false => expect_to_stay(&stage, later).await?,
+            }
+            rebuild(&stage, REBUILD).await?;
+            expect_to_stay(&stage, later).await?;
+            expect_divergence(&stage, &[A]).await?;
+            assert_eq!(exported(&stage, A), before);
+            give_up_the_diverged(&stage).await?;
+            expect_service(&stage, later).await
+        });
+    }
 }
 
 /// A is lost, and in the middle of handing over, when it is suspended and the others go back.

@@ -2,12 +2,15 @@
 //!
 //! The rule is the map's: see [`Branch`](cairn_map::Branch). A diverged disk neither serves nor hands
 //! over, and is formatted only by an operator's command, once it has been declared lost.
+//!
+//! A disk has no timeline if an earlier release wrote it, or if part of its index is lost. It then takes
+//! that of a history which came through its last epoch. If the map knows of none, the disk has diverged.
 
 use std::collections::BTreeMap;
 
 use cairn_map::{
-    Branch, Change, DiskId, DivergedDisk, Epoch, Map, PartitionId, PartitionSet, Refusal, Rule,
-    Timeline,
+    Branch, Change, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
+    Rule, Timeline,
 };
 use cairn_store::{Error, Handle, Key};
 
@@ -35,37 +38,87 @@ pub(in crate::upkeep) struct Verdict {
     pub is_late: bool,
 }
 
+/// Why a disk has diverged.
+#[derive(Clone, Copy, PartialEq)]
+enum Cause {
+    BothWrote,
+    MissedRollCall,
+    NoTimeline,
+}
+
+/// `None` if what was to be read may have been in a lost leaf of the index.
+pub(super) fn unless_lost<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
+    match read {
+        Err(Error::Unknown) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 impl DiskOpener<'_> {
-    /// Has a rebuilt `map` admit the history of the disk with that `label`, unless it has diverged.
+    /// The last epoch of the history that the disk's writes belong to. Its stamp, if that can be read,
+    /// has seen `stamped`.
+    ///
+    /// Without a vow of this release, the disk may have writes from after its last note. Their epoch
+    /// comes with no digest.
+    pub(super) async fn end_of_history(
+        &self,
+        store: &Handle,
+        stamped: Option<Landmark>,
+    ) -> Result<Landmark, Error> {
+        let noted = match (unless_lost(DiskVow::end_of_timeline(store).await)?, stamped) {
+            (Some(Some(end)), _) => return Ok(end),
+            (Some(None), Some(stamped)) => stamped,
+            (Some(None), None) => DiskVow::read(store).await?,
+            (None, _) => DiskVow::last_readable(store).await?,
+        };
+        let written = last_written(self.host, store, None, &self.host.node.map()).await?;
+        let later = written.into_values().max().filter(|&it| it > noted.epoch);
+        Ok(later.map_or(noted, |epoch| Landmark::from_bits(epoch, 0)))
+    }
+
+    /// Has a rebuilt `map` admit the history of the disk with that `label`, which ends at `last`, unless
+    /// it has diverged.
     pub(super) async fn admit_history(
         &self,
         label: DiskId,
         store: &Handle,
+        last: Landmark,
         map: &Map,
     ) -> Result<Option<Divergence>, OpenFailure> {
         let (host, rebuilt_at) = (self.host, map.rebuilt_at());
-        let timeline = DiskVow::timeline_before(store, rebuilt_at).await?;
-        let Some(timeline) = timeline.filter(|_| map.obeys(Rule::OneHistory)) else {
+        if last.epoch >= rebuilt_at || !map.obeys(Rule::OneHistory) {
             return Ok(None);
-        };
-        let disk = (label, timeline.last);
+        }
+        let timeline = unless_lost(DiskVow::timeline(store).await)?.flatten();
+        let timeline = timeline.or_else(|| host.node.map().timeline_ending_at(last));
+        let disk = (label, last.epoch);
         // An operator has chosen the other side, so it does not matter who comes first this time.
         let is_given_up = map.has_diverged(disk) && self.member(label, map).is_none();
-        let mut is_late = false;
+        let mut cause = if timeline.is_some() { Cause::BothWrote } else { Cause::NoTimeline };
         if !is_given_up {
-            let written = last_written(host, store, &timeline, map).await?;
-            let branch = host.node.map().branch(timeline, &written);
-            self.let_the_copys_side_go_first(label, &branch, map).await;
-            match host.insist(Change::AdmitBranch { rebuilt_at, branch }).await {
-                Ok(()) | Err(Refusal::AlreadySo) => return Ok(None),
-                Err(Refusal::Diverged) => {}
-                Err(Refusal::MissedRollCall) => is_late = true,
-                Err(refusal) => return Err(refusal.into()),
+            let written = last_written(host, store, timeline.as_ref(), map).await?;
+            if let Some(timeline) = timeline {
+                let branch = host.node.map().branch(timeline, &written);
+                self.let_the_copys_side_go_first(label, &branch, map).await;
+                match host.insist(Change::AdmitBranch { rebuilt_at, branch }).await {
+                    Ok(()) | Err(Refusal::AlreadySo) => return Ok(None),
+                    Err(Refusal::Diverged) => {}
+                    Err(Refusal::MissedRollCall) => cause = Cause::MissedRollCall,
+                    Err(refusal) => return Err(refusal.into()),
+                }
+            } else if written.is_empty() {
+                return Ok(None);
             }
             self.cast_doubt(disk, written, map).await?;
         }
-        tracing::warn!(path = "disk-diverged", "{label} has served in another history");
-        let (advice, verdict) = (self.advice(label, is_late, map), Verdict { rebuilt_at, is_late });
+        match cause {
+            Cause::NoTimeline => {
+                tracing::warn!(path = "disk-without-timeline", "{label} cannot show its history");
+            }
+            _ => tracing::warn!(path = "disk-diverged", "{label} has served in another history"),
+        }
+        let verdict = Verdict { rebuilt_at, is_late: cause == Cause::MissedRollCall };
+        let advice = self.advice(label, cause, map);
         Ok(Some(Divergence { advice, may_be_replaced: is_given_up, verdict }))
     }
 
@@ -83,7 +136,9 @@ impl DiskOpener<'_> {
         let peers = Vec::from_iter(apart.flat_map(|it| it.seats).filter(|&it| it != label));
         let have_opened = |now: &Map| {
             let mut peers = peers.iter().filter_map(|&it| now.disk(it));
-            peers.all(|it| it.is_lost() || it.opened_at > now.rebuilt_at())
+            peers.all(|it| {
+                it.is_lost() || it.opened_at > now.rebuilt_at() || now.has_newly_diverged(it.id)
+            })
         };
         let (runtime, patience) = (&self.host.node.env.runtime, self.host.upkeep.work_timeout());
         runtime.within(patience, self.host.follower().until(have_opened)).await;
@@ -102,31 +157,40 @@ impl DiskOpener<'_> {
         host.guard.secure(host.node.map().shape()).await.map_err(|_| unratified())
     }
 
-    fn advice(&self, label: DiskId, is_late: bool, map: &Map) -> String {
+    fn advice(&self, label: DiskId, cause: Cause, map: &Map) -> String {
         let (node, path) = (&self.host.name, &self.spec.path);
+        let why = match cause {
+            Cause::NoTimeline => {
+                "the registry was rebuilt, and it cannot show that its writes belong to the same \
+                 history, as its index is damaged or it has not opened since the upgrade"
+            }
+            _ => {
+                "after a restore, it and other disks took writes apart from each other, and nothing \
+                 says which came later"
+            }
+        };
         let what = format!(
-            "{label} has diverged: after a restore, it and other disks took writes apart from each \
-             other, and nothing says which came later. Save its objects with `cairn check-disk \
-             {path} --export FOLDER`"
+            "{label} has diverged: {why}. Save its objects with `cairn check-disk {path} --export \
+             FOLDER`"
         );
         let end = "run `cairn admin accept-survivors`, replace it, and put back the objects that you \
                    need";
         match self.member(label, map) {
             None => format!("{what}. Then {end}"),
             Some(DiskId(number)) => {
-                let instead = match is_late {
-                    true => {
-                        "If the others have not written to its partitions, you can keep both: \
-                         run `cairn admin rebuild-registry`"
+                let instead = match cause {
+                    Cause::MissedRollCall => {
+                        ". If the others have not written to its partitions, you can keep both: \
+                         run `cairn admin rebuild-registry`, and restart this node"
                     }
-                    false => {
-                        "To keep its side instead, stop the nodes of the other side, run `cairn admin \
-                         rebuild-registry --without THEIR,NAMES`"
+                    Cause::BothWrote => {
+                        ". To keep its side instead, stop the nodes of the other side, run `cairn \
+                         admin rebuild-registry --without THEIR,NAMES`, and restart this node"
                     }
+                    Cause::NoTimeline => "",
                 };
                 format!(
-                    "{what}. Then run `cairn admin declare-lost {node} {number}`, {end}. {instead}, \
-                     and restart this node"
+                    "{what}. Then run `cairn admin declare-lost {node} {number}`, {end}{instead}"
                 )
             }
         }
@@ -150,7 +214,7 @@ impl Host {
 async fn last_written(
     host: &Host,
     store: &Handle,
-    timeline: &Timeline,
+    timeline: Option<&Timeline>,
     map: &Map,
 ) -> Result<BTreeMap<PartitionId, Epoch>, Error> {
     let mut written = BTreeMap::new();
@@ -159,9 +223,9 @@ async fn last_written(
     }
     let mut note = |id, epoch: Epoch| {
         let (last, epoch): (&mut Epoch, _) =
-            (written.entry(id).or_default(), epoch.min(timeline.last));
+            (written.entry(id).or_default(), timeline.map_or(epoch, |it| epoch.min(it.last)));
         // What was born in a skipped epoch is a copy from a history that an earlier rebuild admitted.
-        if epoch > *last && timeline.skip_over(epoch).is_none() {
+        if epoch > *last && timeline.is_none_or(|it| it.skip_over(epoch).is_none()) {
             *last = epoch;
         }
     };
