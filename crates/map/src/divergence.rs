@@ -14,8 +14,8 @@ use imbl::{OrdMap, Vector};
 
 use crate::branches::Branches;
 use crate::{
-    Branch, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal, Timeline,
-    Trouble,
+    Branch, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
+    Timeline, Trouble,
 };
 
 impl Branches {

@@ -40,7 +40,7 @@ pub enum Trouble {
     )]
     Doubted { partitions: usize },
     #[error(
-        "{disk} has diverged: it has writes of another history in {partitions} partitions, which are \
+        "{disk} has diverged: it may have writes of another history in {partitions} partitions, which are \
          in doubt; save them with `cairn check-disk --export` before you accept the survivors"
     )]
     Diverged { disk: DiskId, partitions: usize },

@@ -57,6 +57,11 @@ impl Outline {
         Self { opened: autopsy.opened.as_ref().ok().copied(), keys: keys.map(Vec::from_iter) }
     }
 
+    /// Whether it opens, though part of its index cannot be read.
+    pub fn has_lost_a_leaf(&self) -> bool {
+        self.opened.is_some() && self.keys.is_none()
+    }
+
     /// False only if the index certainly has nothing under `key`.
     pub fn may_have(&self, key: &Key) -> bool {
         self.keys.as_ref().is_none_or(|keys| keys.contains(&xxh3_64(key)))

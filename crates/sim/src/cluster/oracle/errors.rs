@@ -158,12 +158,20 @@ fn is_doubted_for_a_floor(world: &World, partition: PartitionId) -> bool {
 
 /// Whether two histories can have written to one partition. The vows forbid that, unless a node has
 /// forgotten its own, or an operator has given up the disks that had made them.
+///
+/// After a rebuild, a disk that has lost part of its index may be unable to show that they have not.
 pub fn may_have_diverged(world: &World) -> bool {
     let is_restored =
         |it: &Rc<Machine>| !it.folder().replacements(ms(0), executor::now()).is_empty();
     let gives_up = |it: &Order| matches!(it.operation, Operation::DeclareLost(_));
     let is_excused = (world.registry.has_forked() || world.registry.restorations() > 1)
         && (world.machines().iter().any(is_restored) || world.orders().iter().any(gives_up));
+    let is_damaged = |it: Drive| {
+        it.past().iter().rev().any(|it| it.is_spoilt() && it.outline().has_lost_a_leaf())
+    };
+    let is_excused = is_excused
+        || (world.map().rebuilt_at() > Epoch(0)
+            && world.machines().iter().flat_map(|it| it.drives()).any(is_damaged));
     is_excused.then(|| Excuse::Diverged.invoke()).is_some()
 }
 

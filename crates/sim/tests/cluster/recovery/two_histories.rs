@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use cairn_bench::history::Condition;
-use cairn_cluster::notes::{self, Vow};
+use cairn_cluster::notes::{self, StampNote, Vow};
 use cairn_cluster::{Error, Operation, OperationError, key};
 use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId, Rule};
@@ -522,18 +522,22 @@ fn known_issue_a_put_is_undone_if_its_members_and_the_registry_went_back_with_th
     });
 }
 
+fn pass_epochs(stage: &Stage, count: usize) {
+    let (mut head, delta) =
+        (stage.registry.backup().head().expect("it has a log"), Change::encode(&[]));
+    for _ in 0..count {
+        let append = Call::Append { after: head, delta: delta.clone() };
+        stage.registry.execute(append).expect("that is its head");
+        head = head.after(&delta);
+    }
+}
+
 /// A has no digest left of the epochs that B and C have used again.
 #[test]
 fn nor_does_one_that_went_on_for_more_epochs_than_a_map_remembers() {
     holds_uncached(async |stage| {
         let backup = Backup::with_drives_of(&stage, &[B, C]).await;
-        let (mut head, delta) =
-            (backup.registry.head().expect("it has a log"), Change::encode(&[]));
-        for _ in 0..(1 << 15) + 1000 {
-            let append = Call::Append { after: head, delta: delta.clone() };
-            stage.registry.execute(append).expect("that is its head");
-            head = head.after(&delta);
-        }
+        pass_epochs(&stage, (1 << 15) + 1000);
         stage.raise_the_floor().await?;
         stage.put().await?;
         let with_memory = backup.registry.clone();
@@ -707,6 +711,42 @@ fn a_lost_history_undoes_no_put_if_its_disk_has_not_opened_since_the_upgrade() {
         backup.restore(&stage);
         go_on_without_a(&stage, Word::DeclareLost).await?;
         expect_to_outlast_the_return(&stage, A, put_at_once(&stage).await?).await
+    });
+}
+
+/// An earlier release noted no epoch for a put that reached every member, so A's notes are put back to
+/// before it. The restored registry then uses the put's epoch again, and is never rebuilt.
+#[test]
+#[should_panic(expected = "all say: the cluster went back on a later put")]
+fn known_issue_a_disk_with_no_timeline_undoes_a_put_if_the_registry_went_back_with_its_memory() {
+    holds_uncached(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        let landmark = backup.registry.head().expect("it has a log").into();
+        pass_epochs(&stage, 50);
+        stage.raise_the_floor().await?;
+        stage.put().await?;
+        let (machine, quiet) = (stage.machine(A), stage.isolate(A));
+        sleep(ms(1000)).await;
+        let put_back = machine.perform(async move |host| {
+            let store = &host.replicas()[0].store;
+            let stamp: StampNote = notes::read(store).await?.expect("it has one");
+            notes::forget::<StampNote>(store, &()).await?;
+            notes::forget::<Vow>(store, &()).await?;
+            notes::write(store, &(), &StampNote { landmark, ..stamp }).await?;
+            notes::write(store, &(), &Vow { landmark, blocks: 0 }).await
+        });
+        put_back.await.expect("it runs").expect("its disk is well");
+        forget_timeline(&stage, A).await;
+        drop(quiet);
+
+        let with_memory = backup.registry.clone();
+        backup.restore(&stage);
+        stage.registry.turn_back(with_memory);
+        start(&stage, [B, C, WRITER, READER]);
+        let later = put_at_once(&stage).await?;
+        pass_epochs(&stage, 100);
+        stage.machine(A).start();
+        expect_to_stay(&stage, later).await
     });
 }
 
