@@ -14,8 +14,8 @@ use imbl::{OrdMap, Vector};
 
 use crate::branches::Branches;
 use crate::{
-    Branch, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
-    Timeline, Trouble,
+    Branch, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal, Timeline,
+    Trouble,
 };
 
 impl Branches {
@@ -45,12 +45,7 @@ impl Map {
     /// The timeline of a disk that can show only where it ends, if a history from before this map's
     /// rebuild is known to have come through `last`. A digest covers all that led up to it.
     pub fn timeline_ending_at(&self, last: Landmark) -> Option<Timeline> {
-        if !self.branches.admitted.is_empty() {
-            return self.branches.admitted.iter().find_map(|it| it.timeline.up_to(last));
-        }
-        // An earlier release made this rebuild, and kept only the digests of its copy.
-        let copys = self.copys_trail.landmark(last.epoch, self.leaps.step(last.epoch));
-        (copys == last && last.digest_bits() != 0).then(|| self.timeline(Epoch(0), last.epoch))
+        self.branches.admitted.iter().find_map(|it| it.timeline.up_to(last))
     }
 
     /// The branch of a disk that has `timeline`, and whose partitions were last `written` then.
@@ -120,12 +115,6 @@ impl Map {
     /// Whether that disk has cast its doubt.
     pub fn has_diverged(&self, disk: DivergedDisk) -> bool {
         self.branches.diverged.contains_key(&disk)
-    }
-
-    /// Whether a drive with that `label` has cast its doubt since the last rebuild.
-    pub fn has_newly_diverged(&self, label: DiskId) -> bool {
-        let mut diverged = self.branches.diverged.iter();
-        diverged.any(|(&(disk, _), &(at, _))| disk == label && at > self.rebuilt_at)
     }
 
     pub(crate) fn note_diverged(

@@ -136,9 +136,7 @@ impl DiskOpener<'_> {
         let peers = Vec::from_iter(apart.flat_map(|it| it.seats).filter(|&it| it != label));
         let have_opened = |now: &Map| {
             let mut peers = peers.iter().filter_map(|&it| now.disk(it));
-            peers.all(|it| {
-                it.is_lost() || it.opened_at > now.rebuilt_at() || now.has_newly_diverged(it.id)
-            })
+            peers.all(|it| it.is_lost() || it.opened_at > now.rebuilt_at())
         };
         let (runtime, patience) = (&self.host.node.env.runtime, self.host.upkeep.work_timeout());
         runtime.within(patience, self.host.follower().until(have_opened)).await;
