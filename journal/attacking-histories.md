@@ -56,6 +56,7 @@ But for the clocks, every disk and folder has the same bytes in both, and no ord
 
 **A disk that cannot show its timeline is merged unchecked.** One that has not opened since the upgrade has none. To refuse all such disks would make an upgrade fail if etcd is lost before they have all opened.
 One whose stamp is unreadable hands over as a damaged disk. To keep it closed would cost its last copies after any rebuild. That could be narrowed by reading the timeline without the stamp, which was not built.
+**Later:** [such disks are now checked](disks-without-a-timeline.md).
 
 **A needless divergence remains** for a disk that missed a rebuild, and has a write of an epoch that no admitted disk had reached. It diverges if a disk opened in between, or at the second rebuild.
 By reading, so does any disk from the epochs that the first copy lacked, if the second rebuild comes 32,768 epochs later, or from a copy that was saved before the first had admitted its disks.

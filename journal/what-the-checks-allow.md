@@ -77,6 +77,8 @@ An error that outlasts the faults leaves the run stuck, unless the simulated ope
 | Gives up a damaged object | Its newest version is intact on no drive within reach, its disks do not have every block between them, and faults alone spoiled the copies. The value before it must first be served as possibly stale, unless faults on several drives have taken that too. |
 | Accepts a survivor | Two members truly lost their writes, and the third did too or was on record as behind. |
 
+It replaces a diverged disk only if two histories can have written, or if the registry was rebuilt and a fault has cost some drive a leaf of its index.
+
 The operator also rebuilds a lost registry, replaces drives that cannot be read, declares the disks of dead nodes lost, and adds machines where there are too few. If healing has long waited for a disk that keeps a copy which no disk can read, and an autopsy bears that out, it does what `status` says.
 
 ## The store

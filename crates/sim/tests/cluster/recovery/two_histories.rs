@@ -764,8 +764,10 @@ fn a_disk_that_has_not_opened_since_the_upgrade_keeps_the_other_side_out() {
         start(&stage, [B, C, WRITER, READER]);
         let later = put_at_once(&stage).await?;
         stage.machine(A).start();
-        rebuild(&stage, REBUILD).await?;
-        // The map that A had saved may end just before its disk's last epoch.
+        stage.order(REBUILD).await?;
+        sleep(ms(10_000)).await;
+        // The map that A had saved may end just before its disk's last epoch. Then A diverges, and the
+        // roll call waits for the operator, as B and C have gone back and must hand over to it.
         let is_admitted = trace::counted("disk-without-timeline") == 0;
         expect_divergence(&stage, if is_admitted { &[B, C] } else { &[A] }).await?;
         for (node, value) in [(A, kept), (B, later)] {

@@ -1,0 +1,47 @@
+# Disks without a timeline
+
+**The problem.** After a rebuild, a disk's [timeline](histories-that-both-wrote.md) shows whether its writes may be merged. A disk of 0.1.0 has none, and one whose stamp had rotted was never asked for it.
+[Both were merged unchecked](attacking-histories.md#what-is-left), and two scenes lost a later put to them.
+
+## Options
+
+Only the last was built.
+
+| | Why not |
+|---|---|
+| Read the timeline without the stamp | The stamp, the timeline and the vow are neighbours in the index, so one leaf may have them all. It does nothing for 0.1.0. |
+| Refuse every such disk after a rebuild | It also refuses disks that can prove their history. |
+| **Look up the digest of the disk's last epoch** | Chosen. A digest covers every change before it, and 0.1.0 kept one in its stamp and its vow. |
+
+## The rule
+
+A disk's history ends at its vow. Without a vow of this release, it ends at the last epoch that its notes show, or at the last birth of its keys if that is later. A birth has no digest.
+
+- The map must have passed that epoch, also for a damaged disk. Until now such a disk handed over without that check.
+- If the map was rebuilt since, the disk needs a timeline. If its own is missing, or may have lost a part to rot, it takes that of an admitted history with the same digest, cut off at that epoch. Its writes then go on record like any other's.
+- If there is none, and it has any key, it has diverged. The remedy is the usual one: export it, and replace it.
+
+No format, message or rule of the map changed.
+
+## Cost
+
+- One more pass over the index when a disk of 0.1.0 first opens. It was not timed on a large disk.
+- **If etcd is lost in the middle of the upgrade, every disk can diverge.** Three real nodes of 0.1.0 made a bucket, took writes and were stopped. With etcd intact, the new build was whole with no operator.
+  With etcd wiped and the registry rebuilt, all six disks diverged, in 4 runs of 4. The runbook made the cluster whole and empty, ready for the exports. When 0.1.0 was restarted once after the writes, so that the stamps were the later, no disk diverged (one run).
+  Writes from after the last digest look just like those of a lost history that parted there.
+- So does a disk of 0.1.0 that has not opened since a rebuild which 0.1.0 made, as that kept no digests. This was found by reading.
+- A damaged disk can diverge after a rebuild, and put its partitions in doubt. That happened in 1 of about 7,900 fresh runs of `cluster`. The simulated operator now replaces it.
+
+## Wrong guesses
+
+- That the map which a node has saved covers its own disk's last epoch. On one seed of 24 it was one epoch short, and the disk diverged.
+- That the roll call then hung because the other side waited for that disk to open. The others had gone back, and waited to hand over to it. That ends with the operator's `declare-lost`.
+
+## What is left
+
+**The registry goes back with its memory, and the disk has no digest for its last writes.** Let A's last digest be of epoch 10, and its last put be born in epoch 50.
+In one run nothing is restored: B and C took a put in epoch 20, A's put came later and reached no other disk, and the map is now at 100.
+In the other, A's put came first. B, C and the registry then went back to 10 with no leap, took their put in epoch 20, and went on to 100, by changes that could also have led to A's put.
+A has the same bytes in both, as only a digest of epoch 50 would differ, and nothing else remembers the lost history. An error in both would be an error in an ordinary upgrade, which had such writes on every disk above,
+and whenever one leaf rots on one disk. A restore without memory leaps over epoch 50, and is caught if the clocks are right.
+The test is `known_issue_a_disk_with_no_timeline_undoes_a_put_if_the_registry_went_back_with_its_memory`. It stages the notes of 0.1.0; the case of rot has no test.
