@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use cairn_map::Versioning::{Enabled, Suspended};
-use cairn_store::{Geometry, Header, Version};
+use cairn_store::{Geometry, Handle, Header, Key, Version};
 use futures::future::{join, try_join_all};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::stage::{SEEK, Stage, body, timed};
 use crate::{Config, Position, VersionId, key};
@@ -83,6 +84,20 @@ async fn a_get_does_not_wait_for_the_flush_of_a_newer_version() {
     assert_eq!(stage.get("k").await, Ok(body(3, 100)));
 }
 
+/// Gives `store` so many empty objects, each under the key that its version has.
+async fn fill(store: &Handle, count: u64, key_of: impl Fn(Version) -> Key) {
+    let put = |counter: u64| {
+        let version =
+            Version { counter, writer: xxh3_64(&counter.to_le_bytes()), ..Version::default() };
+        let (attributes, metadata) = Default::default();
+        store.put(Header { key: key_of(version), version, attributes, metadata }, Vec::new())
+    };
+    for start in (0..count).step_by(1000) {
+        try_join_all((start..start + 1000).map(put)).await.unwrap();
+    }
+    store.checkpoint().await.unwrap();
+}
+
 /// A stage on which "long" has so many old versions.
 async fn with_history(count: u64) -> Stage {
     let config = Config { memory_snapshots: false, ..Stage::config() };
@@ -91,16 +106,7 @@ async fn with_history(count: u64) -> Stage {
     stage.set_versioning(Enabled).await;
     let null = key::object(&stage.bucket, "long").unwrap();
     for store in [1, 2, 3].map(|disk| stage.store(disk)) {
-        let put = |counter| {
-            let version = Version { counter, ..Version::default() };
-            let key = key::register(&null, VersionId::Own(Position::of(version)));
-            let (attributes, metadata) = Default::default();
-            store.put(Header { key, version, attributes, metadata }, Vec::new())
-        };
-        for start in (0..count).step_by(1000) {
-            try_join_all((start..start + 1000).map(put)).await.unwrap();
-        }
-        store.checkpoint().await.unwrap();
+        fill(&store, count, |it| key::register(&null, VersionId::Own(Position::of(it)))).await;
     }
     stage
 }
@@ -116,4 +122,25 @@ async fn a_name_with_100_000_versions_costs_what_one_with_two_does() {
     };
     let [long, short] = [cost(&stage, undo("long")).await, cost(&stage, undo("short")).await];
     assert_eq!((long.calls["Scan"], long.reads), (short.calls["Scan"], short.reads));
+}
+
+/// `docs/sizing.md` has the figure.
+#[tokio::test(start_paused = true)]
+async fn an_id_adds_under_40_bytes_to_an_entry_of_the_index() {
+    const NAMES: u64 = 20_000;
+    let stage = with_history(0).await;
+    let mut bytes = Vec::new();
+    for (store, has_id) in [(stage.store(1), false), (stage.store(2), true)] {
+        fill(&store, NAMES, |version| {
+            let null = key::object(&stage.bucket, &format!("{:040x}", version.writer)).unwrap();
+            key::register(
+                &null,
+                if has_id { VersionId::Own(Position::of(version)) } else { VersionId::Null },
+            )
+        })
+        .await;
+        bytes.push(store.stats().index_memory_bytes / NAMES);
+    }
+    println!("{bytes:?}");
+    assert!((1..40).contains(&(bytes[1] - bytes[0])), "{bytes:?}");
 }
