@@ -40,8 +40,8 @@ No format, message or rule of the map changed.
 ## What is left
 
 **The registry goes back with its memory, and the disk has no digest for its last writes.** Let A's last digest be of epoch 10, and its last put be born in epoch 50.
-In one run nothing is restored: B and C took a put in epoch 20, A's put came later and reached no other disk, and the map is now at 100.
-In the other, A's put came first. B, C and the registry then went back to 10 with no leap, took their put in epoch 20, and went on to 100, by changes that could also have led to A's put.
-A has the same bytes in both, as only a digest of epoch 50 would differ, and nothing else remembers the lost history. An error in both would be an error in an ordinary upgrade, which had such writes on every disk above,
+In one run nothing is restored: B and C took a put in epoch 20, and A and B took the other in epoch 50, while C was on record as behind. B was then destroyed, and the map is now at 100.
+In the other, A's put came first. B, C and the registry then went back to 10 with no leap, took their put in epoch 20, and went on to 100 by the same changes as in the first run, with B destroyed.
+A and C have the same bytes in both, but for the clocks, as only a digest of epoch 50 would differ, and nothing else remembers the lost history. An error in both would be an error in an ordinary upgrade, which had such writes on every disk above,
 and whenever one leaf rots on one disk. A restore without memory leaps over epoch 50, and is caught if the clocks are right.
 The test is `known_issue_a_disk_with_no_timeline_undoes_a_put_if_the_registry_went_back_with_its_memory`. It stages the notes of 0.1.0; the case of rot has no test.
