@@ -265,7 +265,7 @@ impl<R: Rank> History<R> {
                 contents.contains(&content) || content == Content::Marker && ids.contains(&Id::Null)
             }
             Action::Remove(id, _) | Action::Read(Sight::Missing(id)) => ids.contains(&id),
-            Action::SetMode(_) => true,
+            Action::SetMode(_) => ids.is_empty() || ids.contains(&Id::Null),
             _ => false,
         };
         let mut operations = Vec::from_iter(self.operations.iter().filter(matters).cloned());

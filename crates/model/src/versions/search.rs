@@ -154,12 +154,15 @@ impl<'a, R: Rank> Search<'a, R> {
                 }
             }
             for (at, step) in self.ready(state, &state.possible) {
-                let may_need_a_marker =
-                    |&at: &usize| matches!(self.plan.steps[at].sight, Some(Sight::NoObject));
+                let is_wanted = |version: Version<R>| {
+                    let left = state.due.iter().chain(&state.possible);
+                    left.filter_map(|&at| self.plan.steps[at].sight).any(|it| match it {
+                        Sight::NoObject => version.content == Content::Marker,
+                        _ => it.shown().is_some_and(|it| it.0 == version),
+                    })
+                };
                 if let [effect @ Effect::Remove(id @ Id::Own(_))] = step.effects[..]
-                    && let Some((version, _)) = state.stack.get(id)
-                    && (version.content != Content::Marker
-                        || !state.due.iter().chain(&state.possible).any(may_need_a_marker))
+                    && state.stack.get(id).is_some_and(|it| !is_wanted(it.0))
                     && let Some(next) = self.after(state, at, effect, 0)
                 {
                     *state = next;
@@ -217,7 +220,7 @@ impl<'a, R: Rank> Search<'a, R> {
         depth: usize,
     ) -> Option<State<R>> {
         let step = &self.plan.steps[at];
-        if !self.is_in_turn(state, effect) || self.destroys_what_is_needed(state, effect) {
+        if !self.is_in_turn(state, effect) || self.destroys_what_is_needed(state, at, effect) {
             return None;
         }
         let mut next = state.clone();
@@ -267,14 +270,12 @@ impl<'a, R: Rank> Search<'a, R> {
             && state.stack.list().take(2).all(|it| it.id < id)
     }
 
-    fn destroys_what_is_needed(&self, state: &State<R>, effect: Effect<R>) -> bool {
+    fn destroys_what_is_needed(&self, state: &State<R>, own: usize, effect: Effect<R>) -> bool {
         let Some((version, tags)) = state.stack.get(effect.id()) else { return false };
         let may_return = version.id == Id::Null && self.authors_of(Effect::Add(version)).len() > 1;
         let needs_it = |&(at, wanted): &(usize, Option<Tags>)| {
             let is_spoiled = !matches!(effect, Effect::Tag(..)) || wanted == Some(tags);
-            is_spoiled
-                && !self.plan.steps[at].effects.contains(&effect)
-                && state.due.binary_search(&at).is_ok()
+            is_spoiled && at != own && state.due.binary_search(&at).is_ok()
         };
         !may_return && self.witnesses.get(&version).is_some_and(|it| it.iter().any(needs_it))
     }

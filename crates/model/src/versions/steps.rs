@@ -168,7 +168,9 @@ impl<R: Rank> Planner<'_, R> {
         settles: bool,
     ) {
         let counts = |id| !self.history.ignored.contains(&id);
-        let sight = sight.filter(|it| it.id().is_none_or(counts));
+        // Only a check that looks at the disks can ask for an id that no client has been told.
+        let is_guess = |it| matches!(it, Sight::Missing(id @ Id::Own(_)) if !self.plan.was_told_before(id, operation.start));
+        let sight = sight.filter(|&it| it.id().is_none_or(counts) && !is_guess(it));
         effects.retain(|it| counts(it.id()));
         let (start, end, is_done) = (operation.start, operation.end(), operation.is_done());
         if !effects.is_empty() || (is_done && sight.is_some()) {

@@ -14,6 +14,9 @@ use super::{Client, World};
 /// How long objects get as a rule.
 const USUAL_WINDOWS: u64 = 5;
 
+/// Beyond so many versions of all names together, clients delete some. The finale takes a claim for each.
+const MOST_VERSIONS: usize = 48;
+
 #[derive(Debug, Clone, Copy)]
 enum Request {
     Put,
@@ -136,6 +139,10 @@ impl Workload {
 
     async fn request(&self, world: &World, client: &Client) -> Result<(), Error> {
         let name = Self::name(dice::within(0..self.keys));
+        if client.known_ids(&name).len() * self.keys > MOST_VERSIONS && dice::chance(0.7) {
+            let id = dice::pick(client.known_ids(&name)).unwrap_or_default();
+            return client.delete_version(&name, id).await;
+        }
         match self.mix[dice::within(0..self.mix.len())] {
             Request::Put => client.put(&name, size_up_to(self.longest_windows)).await.map(drop),
             Request::Multipart => upload_in_parts(world, client, &name).await,
@@ -245,9 +252,9 @@ async fn in_passing_bucket(world: &World, client: &Client) -> Result<(), Error> 
     }
 }
 
-/// As a rule at once, and otherwise after names have come to have null versions.
+/// At once, or after names have come to have null versions.
 async fn enable_versioning(world: &Rc<World>, goes_on: impl Fn() -> bool) {
-    executor::sleep(dice::one_of([ms(0), ms(0), ms(200), ms(1500)])).await;
+    executor::sleep(dice::one_of([ms(0), ms(200), ms(1500)])).await;
     while goes_on() {
         let enable = world.client(world.any_machine().id).set_versioning(Versioning::Enabled);
         if executor::timeout(ms(1000), enable).await == Some(Ok(())) {

@@ -9,6 +9,7 @@ use cairn_model::versions::Outcome;
 use cairn_store::Key;
 
 use super::erase;
+use crate::Violation;
 use crate::cluster::oracle::{Line, Request, Sight};
 use crate::cluster::{Client, World, until_nothing};
 
@@ -42,23 +43,46 @@ impl World {
     }
 
     /// Lists each name's versions, and has the newest few become current in turn.
-    pub(super) async fn uncover_versions(self: &Rc<Self>) -> Result<(), crate::Violation> {
+    pub(super) async fn uncover_versions(self: &Rc<Self>) -> Result<(), Violation> {
         let is_name = |key: &Key| {
             self.layout.has_versions
                 && Kind::Object.is_kind_of(key)
                 && !self.is_in_doubted_bucket(key)
         };
         for key in self.objects().into_iter().filter(is_name) {
-            until_nothing(async || {
-                let (client, name) = self.client_for(&key)?;
-                let error = uncover(&client, &name).await.err()?;
-                // Rot may come to light only now.
-                self.read_stored_versions().await;
-                Some(format!("the versions of {name} cannot be uncovered: {error}"))
-            })
-            .await?;
+            let mut ids = Vec::new();
+            let list = async |client: Client, name: &str| {
+                client.get(name).await?;
+                let versions = client.list_versions(name, 100).await?.remove(name);
+                ids.extend(versions.into_iter().flatten().map(|it| it.version_id));
+                Ok(())
+            };
+            self.insist(&key, "listed", list).await?;
+            for id in ids.into_iter().take(MOST_UNCOVERED) {
+                self.insist(&key, "deleted", async |it, name| it.delete_version(name, id).await)
+                    .await?;
+                self.insist(&key, "read", async |it, name| it.get(name).await.map(drop)).await?;
+            }
         }
         Ok(())
+    }
+
+    async fn insist(
+        self: &Rc<Self>,
+        null: &Key,
+        done: &str,
+        mut request: impl AsyncFnMut(Client, &str) -> Result<(), Error>,
+    ) -> Result<(), Violation> {
+        until_nothing(async || {
+            let (client, name) = self.client_for(null)?;
+            let error = request(client, &name).await.err()?;
+            // Rot may come to light only now.
+            if matches!(error, Error::Damaged | Error::PossiblyStale) {
+                self.read_stored_versions().await;
+            }
+            Some(format!("the newest versions of {name} cannot be {done}: {error}"))
+        })
+        .await
     }
 
     async fn read_stored_versions(self: &Rc<Self>) {
@@ -80,14 +104,4 @@ impl World {
             }
         }
     }
-}
-
-async fn uncover(client: &Client, name: &str) -> Result<(), Error> {
-    client.get(name).await?;
-    let versions = client.list_versions(name, 100).await?.remove(name).unwrap_or_default();
-    for version in versions.iter().take(MOST_UNCOVERED) {
-        client.delete_version(name, version.version_id).await?;
-        client.get(name).await?;
-    }
-    Ok(())
 }

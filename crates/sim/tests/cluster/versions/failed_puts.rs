@@ -7,7 +7,10 @@ use super::*;
 
 /// Puts another version and deletes that again. Gives what is current then.
 async fn retry_and_erase(stage: &Stage) -> Result<Option<Value>, Error> {
-    stage.erase(stage.add().await.id).await;
+    let client = stage.client(READER);
+    client.put(KEY, 200).await.expect("two members are well");
+    let id = client.known_ids(KEY).pop().expect("it was just told");
+    client.delete_version(KEY, id).await.expect("all members are well");
     Ok(stage.current().await.expect("two members are well"))
 }
 

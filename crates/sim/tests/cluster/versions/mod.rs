@@ -83,13 +83,17 @@ impl Stage {
         Ok(names.remove(KEY).into_iter().flatten().map(|it| it.version_id).collect())
     }
 
-    /// The record keeps every other answer that comes first.
+    /// Gets [`KEY`] until there is an answer or the `expected` error. Any other answer is wrong.
     async fn until_current(&self, expected: Result<Option<Value>, Error>) -> Played {
+        let mut found = Err(Error::Unavailable);
         until_nothing(async || {
-            let found = self.current().await;
-            (found != expected).then(|| format!("a get gives {found:?}, and not {expected:?}"))
+            found = self.current().await;
+            found.err().filter(|_| found != expected).map(|it| format!("a get gives {it:?}"))
         })
-        .await
+        .await?;
+        self.history.check(self)?;
+        assert_eq!(found, expected);
+        Ok(())
     }
 
     /// Holds back the writer's requests called `what` for the register of one version.

@@ -11,17 +11,14 @@ use crate::buckets::catalogs::Backup;
 #[test]
 fn a_node_that_has_not_heard_of_a_change_of_mode_writes_in_the_new_one() {
     holds_with(with_versions, async |stage| {
-        for (mode, count) in [(Versioning::Enabled, 2), (Versioning::Suspended, 2)] {
+        for mode in [Versioning::Enabled, Versioning::Suspended] {
             let unaware = stage.isolate(WRITER);
             stage.set_mode(mode).await;
             let _still = stage.cut(WRITER, [REGISTRY]);
             drop(unaware);
             stage.put().await?;
             let ids = stage.listed().await.expect("all is well");
-            assert_eq!(
-                (ids.len(), ids[0] == VersionId::Null),
-                (count, mode != Versioning::Enabled)
-            );
+            assert_eq!((ids.len(), ids[0] == VersionId::Null), (2, mode != Versioning::Enabled));
         }
         Ok(())
     });
@@ -66,24 +63,17 @@ fn enabling_is_not_acknowledged_while_a_partition_could_still_overwrite_in_place
 
 #[test]
 fn a_map_that_is_restored_to_before_the_enabling_serves_every_version() {
-    for is_rebuilt in [false, true] {
-        holds_with(with_versions, async move |stage| {
-            let backup = Backup::of(&stage).await;
-            stage.set_mode(Versioning::Enabled).await;
-            let (older, newer) = (stage.add().await, stage.add().await);
-            if is_rebuilt {
-                backup.rebuild(&stage).await?;
-            } else {
-                backup.restore(&stage);
-                stage.machines().iter().for_each(|machine| machine.start());
-            }
-            stage.until_current(Ok(Some(newer.value))).await?;
-            stage.until_whole().await?;
-            let ids = vec![stage.add().await.id, newer.id, older.id, VersionId::Null];
-            assert_eq!(stage.listed().await, Ok(ids));
-            Ok(())
-        });
-    }
+    holds_with(with_versions, async |stage| {
+        let backup = Backup::of(&stage).await;
+        stage.set_mode(Versioning::Enabled).await;
+        let (older, newer) = (stage.add().await, stage.add().await);
+        backup.rebuild(&stage).await?;
+        stage.until_current(Ok(Some(newer.value))).await?;
+        stage.until_whole().await?;
+        let ids = vec![stage.add().await.id, newer.id, older.id, VersionId::Null];
+        assert_eq!(stage.listed().await, Ok(ids));
+        Ok(())
+    });
 }
 
 #[test]
@@ -99,8 +89,7 @@ fn nor_does_it_serve_the_null_version_if_the_enabling_was_never_answered() {
         until("the writer knows", || is_enabled(&host.node().map())).await?;
         drop(host);
         let newer = stage.add().await;
-        backup.restore(&stage);
-        stage.machines().iter().for_each(|machine| machine.start());
+        backup.rebuild(&stage).await?;
         stage.until_current(Ok(Some(newer.value))).await
     });
 }

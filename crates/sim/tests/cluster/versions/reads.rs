@@ -6,7 +6,7 @@ use super::*;
 
 /// Nothing that the writer finds out about `node` makes it send what that lacks.
 fn leave_behind(stage: &Stage, node: NodeId) -> [Hold; 2] {
-    [stage.hold_rounds(node), stage.hold(WRITER, [node], "Unfinished")]
+    [stage.hold_change(node, "BeginRound"), stage.hold(WRITER, [node], "Unfinished")]
 }
 
 /// A get hears from A at once, from B only after `meanwhile`, and from C not at all.
@@ -42,7 +42,7 @@ fn a_get_finds_a_version_beneath_one_that_its_only_holder_in_reach_takes_for_cur
         let (older, newer) = (stage.add_without(A).await, stage.add().await);
         let _commit = stage.hold_for(newer.id, [C], "Commit");
         stage.erase(newer.id).await;
-        let _cut = stage.cut(READER, [B]);
+        let _unheard = (stage.hold(READER, [B], "Scan"), stage.hold(READER, [C], "Pull"));
         stage.until_current(Ok(Some(older.value))).await
     });
 }
@@ -79,11 +79,11 @@ fn a_get_does_not_show_tags_that_a_version_got_after_it_ceased_to_be_current() {
 #[test]
 fn a_failed_put_that_a_get_has_shown_is_on_two_disks_though_a_newer_one_lies_elsewhere() {
     needs(Rule::ExactHolders, async |stage| {
-        let _rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        let _rounds = [A, B, C].map(|node| stage.hold_change(node, "BeginRound"));
         stage.add_without(C).await;
         drop(stage.fail_put([A, C]).await);
         drop(stage.fail_put([B, C]).await);
-        let (repair, late) = (stage.hold(READER, [B, C], "Pull"), stage.hold(READER, [A], ""));
+        let (repair, late) = (stage.hold(READER, [A, B, C], "Pull"), stage.hold(READER, [A], ""));
         let get = stage.client(READER).hanging_up_after(ms(500)).get(KEY);
         stage.until_caught(&repair, 1).await?;
         late.release();
