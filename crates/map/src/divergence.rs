@@ -14,7 +14,8 @@ use imbl::{OrdMap, Vector};
 
 use crate::branches::Branches;
 use crate::{
-    Branch, DivergedDisk, Epoch, Map, PartitionId, PartitionSet, Refusal, Timeline, Trouble,
+    Branch, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal, Timeline,
+    Trouble,
 };
 
 impl Branches {
@@ -41,6 +42,12 @@ impl Branches {
 }
 
 impl Map {
+    /// The timeline of a disk that can show only where it ends, if a history from before this map's
+    /// rebuild is known to have come through `last`. A digest covers all that led up to it.
+    pub fn timeline_ending_at(&self, last: Landmark) -> Option<Timeline> {
+        self.branches.admitted.iter().find_map(|it| it.timeline.up_to(last))
+    }
+
     /// The branch of a disk that has `timeline`, and whose partitions were last `written` then.
     ///
     /// Every node is sent it, so it leaves out what this map has.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::Bucket;
-use cairn_store::{Key, Stat};
+use cairn_store::{Key, Stat, Version};
 
 use super::attempts::{Access, Attempts};
 use super::quorum_read::{Finding, Goal, QuorumRead};
@@ -349,7 +349,9 @@ impl Finding {
 
     /// After two losses, only what has been written since is known to be the latest.
     pub(super) fn certain(&self, possibly_stale: bool) -> Result<Option<ObjectInfo>, Error> {
-        let written = version(&self.holding).map_or(0, |version| version.epoch);
+        // A conditional write of a version may stand at an earlier epoch than it was made in.
+        let epoch = |it: Version| it.epoch.min(key::position(&self.key, it).epoch);
+        let written = version(&self.holding).map_or(0, epoch);
         match self.route.doubt {
             Some(doubt) if written < doubt.0 && !possibly_stale => Err(Error::PossiblyStale),
             _ => undisputed(&self.key, &self.holding, possibly_stale),

@@ -73,7 +73,7 @@ impl Catalog {
     /// that. It could then not defend a write against a disk that knows only of the removal.
     ///
     /// The same goes for a change of its versioning. A restored map would serve an old null version.
-    pub fn may_lack_return(&self, key: &[u8]) -> bool {
+    pub fn may_lack_news(&self, key: &[u8]) -> bool {
         let map = self.node.peek_map();
         let needed = match key::bucket_of(key).and_then(|id| map.bucket(id)) {
             Some(it) if it.in_doubt => map.catalog_changed_at(),
@@ -217,6 +217,29 @@ impl Catalog {
                     .is_some_and(|it| it.contains(&Epoch(stat.version.born_in())))
         };
         self.revive_for(Map::has_had_doubts, is_given_up).await.map(drop)
+    }
+
+    /// The same for a disk that has gone back, and whose stamp was `raised_at` that epoch. It may have
+    /// gone back with its memory, and taken a put with the members of that time. If those still have
+    /// their seats, the partition falls into doubt. If not, this may be the last copy.
+    pub async fn revive_reseated(&self, raised_at: Epoch) -> Result<(), Error> {
+        let is_reseated = |map: &Map, key: &[u8], stat: &Stat| {
+            let since = raised_at.max(Epoch(stat.version.born_in()));
+            key::may_revive_its_bucket(map, key, stat) && key::is_reseated_since(map, key, since)
+        };
+        self.revive_for(|_| true, is_reseated).await.map(drop)
+    }
+
+    /// Whether the disk has an object of any removed bucket.
+    pub async fn has_removed_objects(&self) -> Result<bool, Error> {
+        let (map, no_names) = (self.node.map(), BTreeSet::new());
+        let is_object = |key: &Key, stat: &Stat| key::may_revive_its_bucket(&map, key, stat);
+        for &bucket in map.removed_buckets() {
+            if self.revival_if(&no_names, bucket, is_object).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Looks for keys that `is_wanted` only in a map that `may_want_any`.

@@ -40,7 +40,7 @@ impl Handler<'_> {
             rest.start = page.next.unwrap_or_else(|| rest.end.clone());
         }
         if let Some((register, _)) = &newest {
-            self.replica.note_writes_of(register).await?;
+            self.replica.gate.before_ack(register).await?;
         }
         // Last, as it also checks that the epoch has lasted.
         let held = self.look_up(null, sight, Handle::stat_with, |stat| stat).await?;
