@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use cairn_map::Rule;
+
 /// Runs one seed. The same seed must always do exactly the same. A panic counts as a violation.
 pub type Simulation = fn(Run) -> Result<Counters, Violation>;
 
@@ -15,12 +17,14 @@ pub struct Run {
     pub trace: bool,
     /// Whether the clients of a random cluster use versioning.
     pub has_versions: bool,
+    /// A rule of the protocol that a random cluster leaves out.
+    pub omit: Option<Rule>,
 }
 
 impl Run {
-    /// A run that prints nothing, and has no versions.
+    /// A run that prints nothing, has no versions, and keeps every rule.
     pub fn quiet(seed: u64) -> Self {
-        Self { seed, trace: false, has_versions: false }
+        Self { seed, trace: false, has_versions: false, omit: None }
     }
 }
 

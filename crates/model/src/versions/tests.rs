@@ -184,6 +184,17 @@ fn a_failed_delete_by_id_outlives_a_plain_put_but_not_a_claim() {
 }
 
 #[test]
+fn a_failed_delete_by_id_need_not_take_effect() {
+    let past = [at(10, put(v(1))), failed(20, remove(v(1)))];
+    let finds = |found| Action::Remove(v(1).id, Some(found));
+    judge(Mode::Enabled, &past, &[finds(Exists(v(1), None)), finds(Missing(v(1).id))], &[]);
+
+    let over_it = Action::Put { content: v(2).content, over: Some(Current(v(1), None)), id: None };
+    let past = [&past[..], &[failed(30, over_it), at(40, remove(v(1)))]].concat();
+    judge(Mode::Enabled, &past, &[get(v(2)), Action::Read(Nothing)], &[get(v(1))]);
+}
+
+#[test]
 fn the_null_version_keeps_its_place_and_is_replaced_only_while_versioning_is_off() {
     let mut past =
         vec![at(10, put(null(1))), at(20, Action::SetMode(Mode::Enabled)), at(30, put(v(2)))];

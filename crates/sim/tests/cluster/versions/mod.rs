@@ -6,6 +6,7 @@ mod modes;
 mod order;
 mod reads;
 mod room;
+mod seeds;
 
 use cairn_cluster::{Address, Error, VersionId, key};
 use cairn_map::{NodeId, Rule, Versioning};

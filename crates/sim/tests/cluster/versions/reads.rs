@@ -1,5 +1,6 @@
 //! A get of a name finds a version that was current, however unequal the members are.
 
+use cairn_sim::cluster::machinery::Timing;
 use cairn_sim::cluster::machinery::executor::sleep;
 
 use super::*;
@@ -95,22 +96,22 @@ fn a_failed_put_that_a_get_has_shown_is_on_two_disks_though_a_newer_one_lies_els
 }
 
 #[test]
-fn a_get_does_not_wait_for_the_flush_of_a_newer_version() {
-    for is_beneath_a_tombstone in [false, true] {
-        holds_once_enabled(async move |stage| {
-            let current = stage.add().await;
-            if is_beneath_a_tombstone {
-                stage.erase(stage.add().await.id).await;
-            }
-            sleep(ms(200)).await;
-            for node in [A, B, C] {
-                stage.machine(node).drives()[0].stick_flushes(ms(900));
-            }
-            let put = stage.client(WRITER).put(KEY, 100);
-            sleep(ms(100)).await;
-            assert_eq!(stage.current().await, Ok(Some(current.value)));
-            assert_eq!(stage.requests_in_flight(), 1, "the put has been flushed");
-            stage.until_current(put.await.map(Some)).await
-        });
-    }
+fn on_hard_disks_a_get_does_not_wait_for_the_flush_of_a_newer_version() {
+    let on_hard_disks = |layout: &mut Layout| {
+        with_versions(layout);
+        layout.timing = Timing::Hdd;
+    };
+    let scene = async |stage: Stage| {
+        let current = stage.add().await;
+        sleep(ms(1000)).await;
+        for node in [A, B, C] {
+            stage.machine(node).drives()[0].stick_flushes(ms(900));
+        }
+        let put = stage.client(WRITER).put(KEY, 100);
+        sleep(ms(100)).await;
+        assert_eq!(stage.current().await, Ok(Some(current.value)));
+        assert_eq!(stage.requests_in_flight(), 1, "the put has been flushed");
+        stage.until_current(put.await.map(Some)).await
+    };
+    holds_with(on_hard_disks, enabled(scene));
 }

@@ -1,0 +1,48 @@
+//! Random runs with versions. The seeds are fixed, so that a failure here is the change's doing.
+
+use cairn_map::Rule;
+use cairn_sim::cluster::{simulate, simulate_fork, simulate_restore, simulate_swarm};
+use cairn_sim::{Campaign, Counters, Run, Simulation};
+
+use crate::stage::{breaks_a_promise, expect_broken_promise};
+
+fn with_versions(simulation: Simulation, runs: u64) -> Counters {
+    let campaign = Campaign::new(0, runs);
+    campaign.run(|run| simulation(Run { has_versions: true, ..run })).expect_no_violation()
+}
+
+#[test]
+fn random_runs_keep_every_version_and_make_every_kind_of_request() {
+    let counters = with_versions(simulate, 200);
+    for path in [
+        "acknowledged changes of versioning",
+        "acknowledged conditional writes",
+        "acknowledged copies of versions",
+        "acknowledged deletes by id",
+        "acknowledged multipart uploads",
+        "acknowledged tags of versions",
+        "answered listings of versions",
+        "buckets removed",
+        "names with versions checked",
+    ] {
+        assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
+    }
+}
+
+#[test]
+fn so_do_swarms_forks_and_restores() {
+    for simulation in [simulate_swarm, simulate_fork, simulate_restore] {
+        assert!(with_versions(simulation, 30).get("acknowledged deletes by id") > 0);
+    }
+}
+
+#[test]
+fn random_runs_notice_a_rule_of_versioning_that_is_left_out() {
+    for rule in [Rule::ReserveByName, Rule::Nonce] {
+        let without = |run| match simulate(Run { has_versions: true, omit: Some(rule), ..run }) {
+            Err(violation) if breaks_a_promise(&violation) => Err(violation),
+            _ => Ok(Counters::default()),
+        };
+        expect_broken_promise(rule, &Campaign::new(0, 2000).run(without));
+    }
+}
