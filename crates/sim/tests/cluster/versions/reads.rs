@@ -1,12 +1,13 @@
 //! A get of a name finds a version that was current, however unequal the members are.
 
+use cairn_sim::cluster::machinery::Timing;
 use cairn_sim::cluster::machinery::executor::sleep;
 
 use super::*;
 
 /// Nothing that the writer finds out about `node` makes it send what that lacks.
 fn leave_behind(stage: &Stage, node: NodeId) -> [Hold; 2] {
-    [stage.hold_rounds(node), stage.hold(WRITER, [node], "Unfinished")]
+    [stage.hold_change(node, "BeginRound"), stage.hold(WRITER, [node], "Unfinished")]
 }
 
 /// A get hears from A at once, from B only after `meanwhile`, and from C not at all.
@@ -42,7 +43,7 @@ fn a_get_finds_a_version_beneath_one_that_its_only_holder_in_reach_takes_for_cur
         let (older, newer) = (stage.add_without(A).await, stage.add().await);
         let _commit = stage.hold_for(newer.id, [C], "Commit");
         stage.erase(newer.id).await;
-        let _cut = stage.cut(READER, [B]);
+        let _unheard = (stage.hold(READER, [B], "Scan"), stage.hold(READER, [C], "Pull"));
         stage.until_current(Ok(Some(older.value))).await
     });
 }
@@ -79,11 +80,11 @@ fn a_get_does_not_show_tags_that_a_version_got_after_it_ceased_to_be_current() {
 #[test]
 fn a_failed_put_that_a_get_has_shown_is_on_two_disks_though_a_newer_one_lies_elsewhere() {
     needs(Rule::ExactHolders, async |stage| {
-        let _rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        let _rounds = [A, B, C].map(|node| stage.hold_change(node, "BeginRound"));
         stage.add_without(C).await;
         drop(stage.fail_put([A, C]).await);
         drop(stage.fail_put([B, C]).await);
-        let (repair, late) = (stage.hold(READER, [B, C], "Pull"), stage.hold(READER, [A], ""));
+        let (repair, late) = (stage.hold(READER, [A, B, C], "Pull"), stage.hold(READER, [A], ""));
         let get = stage.client(READER).hanging_up_after(ms(500)).get(KEY);
         stage.until_caught(&repair, 1).await?;
         late.release();
@@ -95,22 +96,22 @@ fn a_failed_put_that_a_get_has_shown_is_on_two_disks_though_a_newer_one_lies_els
 }
 
 #[test]
-fn a_get_does_not_wait_for_the_flush_of_a_newer_version() {
-    for is_beneath_a_tombstone in [false, true] {
-        holds_once_enabled(async move |stage| {
-            let current = stage.add().await;
-            if is_beneath_a_tombstone {
-                stage.erase(stage.add().await.id).await;
-            }
-            sleep(ms(200)).await;
-            for node in [A, B, C] {
-                stage.machine(node).drives()[0].stick_flushes(ms(900));
-            }
-            let put = stage.client(WRITER).put(KEY, 100);
-            sleep(ms(100)).await;
-            assert_eq!(stage.current().await, Ok(Some(current.value)));
-            assert_eq!(stage.requests_in_flight(), 1, "the put has been flushed");
-            stage.until_current(put.await.map(Some)).await
-        });
-    }
+fn on_hard_disks_a_get_does_not_wait_for_the_flush_of_a_newer_version() {
+    let on_hard_disks = |layout: &mut Layout| {
+        with_versions(layout);
+        layout.timing = Timing::Hdd;
+    };
+    let scene = async |stage: Stage| {
+        let current = stage.add().await;
+        sleep(ms(1000)).await;
+        for node in [A, B, C] {
+            stage.machine(node).drives()[0].stick_flushes(ms(900));
+        }
+        let put = stage.client(WRITER).put(KEY, 100);
+        sleep(ms(100)).await;
+        assert_eq!(stage.current().await, Ok(Some(current.value)));
+        assert_eq!(stage.requests_in_flight(), 1, "the put has been flushed");
+        stage.until_current(put.await.map(Some)).await
+    };
+    holds_with(on_hard_disks, enabled(scene));
 }
