@@ -152,12 +152,17 @@ impl DiskOpener<'_> {
         let (store, disk) = (candidate.store.clone(), map.disk(id).expect("it is this node's"));
         let (found, flush_count) = (stamp.count(), candidate.opened.flush_count);
         let mut opened_at = disk.opened_at;
+        let catalog = Catalog::new(self.host.node.clone(), store.clone());
         if is_old && map.obeys(Rule::OldDisks) {
             if !self.host.is_alone() {
                 self.remember_as_old(id).await;
                 self.await_being_alone().await?;
             }
             opened_at = self.record_roll_back(id, opened_at, found).await?;
+            match catalog.revive_reseated(stamp.raised_at).await {
+                Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
+                revived => revived?,
+            }
             self.host.reset_flush_count(id, flush_count).await.map_err(OpenFailure::Passing)?;
         }
         if is_old {
@@ -168,7 +173,6 @@ impl DiskOpener<'_> {
             Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
             noted => noted?,
         }
-        let catalog = Catalog::new(self.host.node.clone(), store.clone());
         match catalog.recall_since(stamp.seen.epoch).await {
             Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
             recalled => recalled?,
