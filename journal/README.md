@@ -77,6 +77,7 @@ that passed all its tests could still lose data.
 | [Running a node](running-a-node.md) | A disk is formatted, and a cluster founded, only with leave that is given once. |
 | [Ready, and who is who](ready-and-who-is-who.md) | A node is ready when its own probes find quorums. A name moves to a new address only with the disks that go with it. |
 | [The layers of a node](the-layers-of-a-node.md) | The coordinator, the replicas and upkeep each own their state, above a small shared node. |
+| [Fencing recovery off](fencing-recovery-off.md) | The guards against restores moved behind a gate, and 300 seeds kept their traces. One module for all of them would have been an import cycle. |
 | [The console](the-console.md) | Objects are shown through short-lived signed links, and never as pages. |
 | [A manual](a-manual.md) | The docs went from 50,600 words to half of that. [The protocol's corner cases](corner-cases-of-the-protocol.md) and [what the checks allow](what-the-checks-allow.md) moved here. |
 | [Copying a cluster across](copying-a-cluster-across.md) | Data of 8f6f3dc is copied over S3 by a script, as rclone lost tags, checksums and some keys. |
