@@ -9,7 +9,7 @@ Each proof gives two runs that look alike. Three questions were put to each:
 2. Is it the test's run, or only one like it?
 3. Could Cairn give an error in both? That is the rule where two runs look alike, so a proof must show that an error breaks a promise, or that no request is left to fail.
 
-**Nine proofs stand, one of them with an added step. The tenth, of the put into a removed bucket, covers only half of its tests. Both now pass, and a narrower form of that bug [was closed later](one-copy-in-a-removed-bucket.md).**
+**Nine proofs stand, one of them with an added step. The tenth, of the put into a removed bucket, covers only half of its tests. Both now pass, and a narrower form of that bug [was narrowed again](one-copy-in-a-removed-bucket.md).**
 
 | Row | The run that looks the same | Why an error in both is no cure | Verdict |
 |---|---|---|---|

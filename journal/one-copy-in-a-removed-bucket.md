@@ -16,17 +16,18 @@ Only the last was built now. The first had been tried, and the others fell to re
 
 ## The rule
 
-Every disk with such a put has gone back, which one that only missed a delete has not. If the members are still the same three, their partition falls into doubt, and that revives the bucket already.
-So only a change of members hid the put. There is no new message or format. Each part was switched off by itself, on 24 seeds of the scenes `they_keep_that_put_if_*`:
+Every disk with such a put has gone back, which one that only missed a delete has not. If the members are still the same three, their partition mostly falls into doubt, and that revives the bucket already.
+A change of members hid the put. There is no new message or format. Each part was switched off by itself, on 24 seeds of the scenes `they_keep_that_put_if_*`:
 
 | Part | Without it |
 |---|---|
 | An old disk revives the bucket before it opens, if the partition was reseated after the object's birth (`Catalog::revive_reseated`) | The bucket is gone, on 24 seeds |
 | But not if the disk raised its stamp after that reseating | One restored disk revives a bucket for a move of long ago, on 24 seeds of `an_earlier_move_does_not_have_one_member_revive_a_bucket` |
 | Below the floor, such an object is handed over as disputed | The bucket comes back empty, on 24 seeds |
-| A node checks its last report before it sweeps such an object | SWEEP |
-| And before it forgets one as a former member | GC |
-| And before a serving disk raises its stamp | STAMP |
+| Above the floor, a member gives it to the others too | It stays on one disk, and a read misses it on 19 seeds |
+| A node checks its last report before it sweeps such an object | The bucket is gone, on 24 seeds |
+| And before it forgets one as a former member | The bucket is gone, on 24 seeds |
+| And before a serving disk raises its stamp | The bucket is gone, on 24 seeds |
 
 ## Wrong guesses
 
@@ -41,6 +42,8 @@ So only a change of members hid the put. There is no new message or format. Each
 
 ## Limits
 
+- **One form is still open.** It was a wrong guess that the same three members always fall into doubt. If two are restored once more, and catch up from the third before it has read its report, they do not, and it sweeps the put away (24 seeds of 24).
+  The test is `known_issue_they_lose_that_put_if_two_lose_their_copies_before_the_third_is_found_out`. Not tried: keep in the map when each disk was last rolled back, and count a roll-back of both peers as a reseating.
 - No flush count is kept for a lost disk, so nothing shows that it has gone back. It revives nothing by this rule, or a bucket would return with each disk that missed a delete and was replaced.
   It keeps the object until an operator replaces it, and its advice now says to export it first.
 - A snapshot from after the node's last report is not noticed, which is [a stated limit](../docs/promises.md#where-a-wrong-answer-is-possible).

@@ -883,6 +883,8 @@ enum News {
     BeforeTheirReports,
     /// The floor has passed the epoch of their put by then.
     AfterASeal,
+    /// Before their reports too, but C has kept its seat.
+    WithNoMove,
 }
 
 /// The registry is told of the move that C would have seen, and given the reports that all would have sent.
@@ -900,11 +902,14 @@ async fn put_after_a_move(stage: &Stage, losers: &[NodeId], news: News) -> Playe
     stage.let_reports_pass().await;
     let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER, D]));
     let (partition, from, to) = (PARTITION, stage.disk(C).id, stage.disk(D));
-    let began = propose(stage, Change::StartMove { partition, from, to: to.id }).await;
-    let sources = [A, B, C].iter().map(|&node| stage.disk(node).id).collect();
-    let synced = vec![Synced { partition, began, sources, grade: Grade::Synced, seal: Epoch(0) }];
-    let Disk { id: disk, opened_at, stamp, .. } = to;
-    propose(stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
+    if news != News::WithNoMove {
+        let began = propose(stage, Change::StartMove { partition, from, to: to.id }).await;
+        let sources = [A, B, C].iter().map(|&node| stage.disk(node).id).collect();
+        let synced =
+            vec![Synced { partition, began, sources, grade: Grade::Synced, seal: Epoch(0) }];
+        let Disk { id: disk, opened_at, stamp, .. } = to;
+        propose(stage, Change::FinishRound { disk, opened_at, stamp, synced }).await;
+    }
     let closing = propose(stage, Change::CloseBucket { bucket: bucket.id }).await;
     propose(stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
     if news == News::AfterASeal {
@@ -924,7 +929,9 @@ async fn put_after_a_move(stage: &Stage, losers: &[NodeId], news: News) -> Playe
     if news == News::AfterAPowerCut {
         [A, B, C].into_iter().for_each(|node| stage.restart(node));
     }
-    let is_late = |node: &NodeId| news == News::BeforeTheirReports && !losers.contains(node);
+    let is_late = |node: &NodeId| {
+        matches!(news, News::BeforeTheirReports | News::WithNoMove) && !losers.contains(node)
+    };
     let hold_reports = |node| stage.hold(node, [REGISTRY], "Reports");
     let unchecked = Vec::from_iter([A, B, C].into_iter().filter(is_late).map(hold_reports));
     drop(apart);
@@ -963,6 +970,13 @@ fn they_keep_that_put_if_its_last_copy_is_on_the_one_that_had_moved_out() {
     for news in [News::FromTheRegistry, News::BeforeTheirReports, News::AfterASeal] {
         holds(async move |stage| put_after_a_move(&stage, &[A, B], news).await);
     }
+}
+
+/// A and B catch up from C before it is found to have gone back, so their partition is never in doubt.
+#[test]
+#[should_panic(expected = "all say: the bucket is gone")]
+fn known_issue_they_lose_that_put_if_two_lose_their_copies_before_the_third_is_found_out() {
+    holds(async |stage| put_after_a_move(&stage, &[A, B], News::WithNoMove).await);
 }
 
 /// As if A and B had settled a seal with D, and were then turned back to where they are.

@@ -140,10 +140,8 @@ impl HandOver<'_> {
         theirs: Option<Stat>,
     ) -> bool {
         let (map, born) = (self.host.node.map(), Epoch(ours.version.born_in()));
-        let bucket = key::bucket_of(key).and_then(|id| map.bucket(id));
-        let was_removed = bucket.is_some_and(|it| it.in_doubt && born < it.opened_at)
-            && key::is_reseated_since(&map, key, born);
-        (was_removed || self.given_up(&map, route.partition).is_some_and(|it| it.contains(&born)))
+        (key::is_revived_after_a_move(&map, key, &ours)
+            || self.given_up(&map, route.partition).is_some_and(|it| it.contains(&born)))
             && key::can_be_given_up(key)
             && ours.object.is_some()
             && theirs.is_none_or(|it| !is_later_conditional(it.version, ours.version))

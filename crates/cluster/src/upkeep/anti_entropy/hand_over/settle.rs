@@ -124,6 +124,11 @@ impl HandOver<'_> {
                 BelowFloor::Dead => return Ok(offer.into()),
             }
         }
+        // Members that have no marks make no round, and would not copy it.
+        is_given_up |= self.is_in(id)
+            && !is_below(stat.version, route.floor)
+            && key::is_revived_after_a_move(&map, key, stat)
+            && !map.is_bound_for_doubt(id);
         if self.is_in(id) && is_given_up {
             let others = self.still_heard(&route, seats(live_members(&map, id)));
             return self.dispute_as_member(&route, &others, entry).await.map(Fate::from);
