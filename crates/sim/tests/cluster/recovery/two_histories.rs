@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use cairn_bench::history::Condition;
-use cairn_cluster::notes::{self, Vow};
+use cairn_cluster::notes::{self, StampNote, Vow};
 use cairn_cluster::{Error, Operation, OperationError, key};
 use cairn_map::registry::{Call, State};
 use cairn_map::{Change, NodeId, Rule};
@@ -283,13 +283,18 @@ fn a_lost_history_that_has_leapt_too_undoes_no_put() {
     }
 }
 
-async fn outlive_a_rebuilt_history(stage: Stage, word: Word) -> Played {
-    let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+/// Gives a backup from before the rebuild.
+async fn put_in_a_rebuilt_history(stage: &Stage) -> Result<Backup, Violation> {
+    let backup = Backup::with_drives_of(stage, &[B, C]).await;
     stage.registry.restore(State::default());
     stage.order(REBUILD).await?;
     stage.until_whole().await?;
-    put_much_later(&stage).await?;
-    backup.restore(&stage);
+    put_much_later(stage).await?;
+    Ok(backup)
+}
+
+async fn outlive_a_rebuilt_history(stage: Stage, word: Word) -> Played {
+    put_in_a_rebuilt_history(&stage).await?.restore(&stage);
     go_on_without_a(&stage, word).await?;
     expect_to_outlast_the_return(&stage, A, put_at_once(&stage).await?).await
 }
@@ -517,18 +522,22 @@ fn known_issue_a_put_is_undone_if_its_members_and_the_registry_went_back_with_th
     });
 }
 
+fn pass_epochs(stage: &Stage, count: usize) {
+    let (mut head, delta) =
+        (stage.registry.backup().head().expect("it has a log"), Change::encode(&[]));
+    for _ in 0..count {
+        let append = Call::Append { after: head, delta: delta.clone() };
+        stage.registry.execute(append).expect("that is its head");
+        head = head.after(&delta);
+    }
+}
+
 /// A has no digest left of the epochs that B and C have used again.
 #[test]
 fn nor_does_one_that_went_on_for_more_epochs_than_a_map_remembers() {
     holds_uncached(async |stage| {
         let backup = Backup::with_drives_of(&stage, &[B, C]).await;
-        let (mut head, delta) =
-            (backup.registry.head().expect("it has a log"), Change::encode(&[]));
-        for _ in 0..(1 << 15) + 1000 {
-            let append = Call::Append { after: head, delta: delta.clone() };
-            stage.registry.execute(append).expect("that is its head");
-            head = head.after(&delta);
-        }
+        pass_epochs(&stage, (1 << 15) + 1000);
         stage.raise_the_floor().await?;
         stage.put().await?;
         let with_memory = backup.registry.clone();
@@ -695,14 +704,9 @@ fn disks_of_an_earlier_release_are_admitted_and_keep_a_timeline_from_their_first
 }
 
 #[test]
-#[should_panic(expected = "all say: the cluster went back on a later put")]
-fn known_issue_a_lost_history_undoes_a_put_if_its_disk_has_not_opened_since_the_upgrade() {
+fn a_lost_history_undoes_no_put_if_its_disk_has_not_opened_since_the_upgrade() {
     holds_uncached(async |stage| {
-        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
-        stage.registry.restore(State::default());
-        stage.order(REBUILD).await?;
-        stage.until_whole().await?;
-        put_much_later(&stage).await?;
+        let backup = put_in_a_rebuilt_history(&stage).await?;
         forget_timeline(&stage, A).await;
         backup.restore(&stage);
         go_on_without_a(&stage, Word::DeclareLost).await?;
@@ -710,33 +714,104 @@ fn known_issue_a_lost_history_undoes_a_put_if_its_disk_has_not_opened_since_the_
     });
 }
 
+/// An earlier release noted no epoch for a put that reached every member, so A's notes are put back to
+/// before it. The restored registry then uses the put's epoch again, and is never rebuilt.
 #[test]
 #[should_panic(expected = "all say: the cluster went back on a later put")]
-fn known_issue_a_lost_history_undoes_a_put_if_both_copies_of_its_disks_stamp_have_rotted() {
+fn known_issue_a_disk_with_no_timeline_undoes_a_put_if_the_registry_went_back_with_its_memory() {
+    holds_uncached(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        let landmark = backup.registry.head().expect("it has a log").into();
+        pass_epochs(&stage, 50);
+        stage.raise_the_floor().await?;
+        stage.put().await?;
+        let (machine, quiet) = (stage.machine(A), stage.isolate(A));
+        sleep(ms(1000)).await;
+        let put_back = machine.perform(async move |host| {
+            let store = &host.replicas()[0].store;
+            let stamp: StampNote = notes::read(store).await?.expect("it has one");
+            notes::forget::<StampNote>(store, &()).await?;
+            notes::forget::<Vow>(store, &()).await?;
+            notes::write(store, &(), &StampNote { landmark, ..stamp }).await?;
+            notes::write(store, &(), &Vow { landmark, blocks: 0 }).await
+        });
+        put_back.await.expect("it runs").expect("its disk is well");
+        forget_timeline(&stage, A).await;
+        drop(quiet);
+
+        let with_memory = backup.registry.clone();
+        backup.restore(&stage);
+        stage.registry.turn_back(with_memory);
+        start(&stage, [B, C, WRITER, READER]);
+        let later = put_at_once(&stage).await?;
+        pass_epochs(&stage, 100);
+        stage.machine(A).start();
+        expect_to_stay(&stage, later).await
+    });
+}
+
+/// The registry is rebuilt from the map of A. If A is admitted, its writes must be on record.
+#[test]
+fn a_disk_that_has_not_opened_since_the_upgrade_keeps_the_other_side_out() {
+    holds_uncached(async |stage| {
+        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
+        put_much_later(&stage).await?;
+        let (kept, with_memory) = (value(&stage).await, backup.registry.clone());
+        stage.let_reports_pass().await;
+        forget_timeline(&stage, A).await;
+        backup.restore_only(&stage, &FOUNDERS[1..]);
+        stage.registry.turn_back(with_memory);
+        start(&stage, [B, C, WRITER, READER]);
+        let later = put_at_once(&stage).await?;
+        stage.machine(A).start();
+        stage.order(REBUILD).await?;
+        sleep(ms(10_000)).await;
+        // The map that A had saved may end just before its disk's last epoch. Then A diverges, and the
+        // roll call waits for the operator, as B and C have gone back and must hand over to it.
+        let is_admitted = trace::counted("disk-without-timeline") == 0;
+        expect_divergence(&stage, if is_admitted { &[B, C] } else { &[A] }).await?;
+        for (node, value) in [(A, kept), (B, later)] {
+            assert_eq!(exported(&stage, node), Some(value.bytes(0..value.size_bytes).to_vec()));
+        }
+        give_up_the_diverged(&stage).await?;
+        // The operator puts it back from the export.
+        expect_service(&stage, put_at_once(&stage).await?).await
+    });
+}
+
+#[test]
+fn a_lost_history_undoes_no_put_if_both_copies_of_its_disks_stamp_or_timeline_have_rotted() {
     let with_small_leaves = |layout: &mut Layout| {
         (layout.store.leaf_bytes, layout.store.memtable_bytes) = (256, 500);
         layout.config.cache_bytes = 0;
     };
-    holds_with(with_small_leaves, async |stage| {
-        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
-        stage.registry.restore(State::default());
-        stage.order(REBUILD).await?;
-        stage.until_whole().await?;
-        put_much_later(&stage).await?;
-        // These push the stamp out of the log, and into a leaf.
-        for nth in 0..40 {
-            stage.client(WRITER).put(&format!("b{nth:02}"), 10).await.expect("all are well");
-        }
-        stage.machine(A).crash(Crash::Power);
-        rot_a_leaf_at_a(&stage, "stamp");
-        backup.restore(&stage);
-        go_on_without_a(&stage, Word::DeclareLost).await?;
-        let later = put_at_once(&stage).await?;
-        stage.machine(A).start();
-        stage.registry.restore(State::default());
-        rebuild(&stage, REBUILD).await?;
-        expect_to_stay(&stage, later).await
-    });
+    for (note, is_registry_lost) in
+        [("stamp", true), ("stamp", false), ("timeline/", true), ("vow", true), ("vow", false)]
+    {
+        holds_with(with_small_leaves, async move |stage| {
+            let backup = put_in_a_rebuilt_history(&stage).await?;
+            // These push the notes out of the log, and into a leaf.
+            for nth in 0..40 {
+                stage.client(WRITER).put(&format!("b{nth:02}"), 10).await.expect("all are well");
+            }
+            stage.machine(A).crash(Crash::Power);
+            rot_a_leaf_at_a(&stage, note);
+            backup.restore(&stage);
+            go_on_without_a(&stage, Word::DeclareLost).await?;
+            let (later, before) = (put_at_once(&stage).await?, exported(&stage, A));
+            stage.machine(A).start();
+            match is_registry_lost {
+                true => stage.registry.restore(State::default()),
+                false => expect_to_stay(&stage, later).await?,
+            }
+            rebuild(&stage, REBUILD).await?;
+            expect_to_stay(&stage, later).await?;
+            expect_divergence(&stage, &[A]).await?;
+            assert_eq!(exported(&stage, A), before);
+            give_up_the_diverged(&stage).await?;
+            expect_service(&stage, later).await
+        });
+    }
 }
 
 /// A is lost, and in the middle of handing over, when it is suspended and the others go back.
