@@ -42,6 +42,14 @@ listing of versions later.
 
 A put that reserves twice names a register that it never writes. Voters drop the first by its writer id. Otherwise the name's claims would need all three members from then on.
 
+## What the model got wrong
+
+Both were found by reading the first build, and the scenes in `versions/late_disks.rs` failed on it.
+
+- **A delete by id that found nothing wrote nothing.** The model does not count that as a write, but S3 answers 204. A former member then handed over a failed put of the null version, after its
+  acknowledged delete. A version that an operator had given up came back in the same way. Such a delete now writes a tombstone.
+- **The rule for hand-overs destroyed acknowledged versions.** It takes what two voters lack for a failed put. After `accept-survivors` that is untrue, and the model has no doubt. Such a version is now handed over as disputed.
+
 ## Smaller choices
 
 - **A bit in the kind, and not three more kinds.** `Kind::Version` is 16, and that bit says that a position follows the name. A version's salvaged value, spares and scraps are then of the kinds that an object's are, and their code is unchanged.

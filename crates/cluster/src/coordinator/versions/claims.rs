@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_map::{Bucket, Rule, Versioning};
+use cairn_map::{Bucket, Epoch, Rule, Versioning};
 use cairn_store::{Attributes, Key, Stat, Version};
 
 use super::walk::{Next, Walk, one_name};
@@ -135,15 +135,37 @@ impl Coordinator {
         let finding = proposer.read(id).await?;
         let found = finding.certain(condition.is_none() && finding.route.doubt.is_none())?;
         condition.map_or(Ok(()), |it| check(it, found))?;
-        let Some(info) = found else { return Ok(None) };
+        let Some(below) = self.version_to_remove(&finding, proposer.ballot) else {
+            return Ok(None);
+        };
+        proposer.rests_on_absence = found.is_none() && id == VersionId::Null;
         let _turn = self.turn_to_delete(null).await?;
-        let freed_bytes = async { Ok(info.size_bytes) };
-        Box::pin(self.require_room_for_claim(null, EntryFor::Ending, freed_bytes)).await?;
+        let purpose = if found.is_some() { EntryFor::Ending } else { EntryFor::Absence };
+        let freed_bytes = async { Ok(found.map_or(0, |it| it.size_bytes)) };
+        Box::pin(self.require_room_for_claim(null, purpose, freed_bytes)).await?;
         // A tombstone is never disputed.
-        let version = Version { born: Default::default(), ..next_step(info.version) };
+        let version = Version { born: Default::default(), ..next_step(below) };
         let write = Some(Write { id, version, object: None });
         let claim = Claim { write, ends: None, body: Source::Nothing, size_bytes: 0 };
         let version = proposer.propose(claim).await?.unwrap_or(version);
-        Ok(Some(Deletion { version, marker: info.is_marker().then_some(id) }))
+        Ok(found.map(|info| Deletion { version, marker: info.is_marker().then_some(id) }))
+    }
+
+    /// What the tombstone of a delete by id must follow. Even a version that is absent needs one, if a
+    /// disk that was not asked may yet hand it over: a failed put of the null version, or a version
+    /// that an operator has given up. No client knows the id of any other that the members lack.
+    fn version_to_remove(
+        &self,
+        Finding { key, route, holding, .. }: &Finding,
+        ballot: Version,
+    ) -> Option<Version> {
+        let was_given_up =
+            |epoch| self.node.peek_map().precedes_accepted_doubt(route.partition, Epoch(epoch));
+        match (*holding, key::version_id(key)) {
+            (Some(Stat { version, object: Some(_) }), _) => Some(version),
+            (_, VersionId::Null) => version(holding).max(Some(above_the_floor(route))),
+            (None, VersionId::Own(position)) if was_given_up(position.epoch) => Some(ballot),
+            (_, VersionId::Own(_)) => None,
+        }
     }
 }

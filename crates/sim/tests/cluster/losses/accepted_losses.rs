@@ -74,7 +74,7 @@ fn a_backup_that_comes_after_the_acceptance_is_kept_as_disputed() {
 }
 
 /// Has the members' nodes format blank drives, for as long as the result is kept. D formats nothing.
-fn offer_drives(stage: &Stage) -> impl Drop + use<> {
+pub fn offer_drives(stage: &Stage) -> impl Drop + use<> {
     struct Offers(futures::future::AbortHandle);
     impl Drop for Offers {
         fn drop(&mut self) {

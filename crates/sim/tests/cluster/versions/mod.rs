@@ -1,6 +1,7 @@
 //! Buckets with versions: each rule is needed, and the other mechanisms keep every version.
 
 mod failed_puts;
+mod late_disks;
 mod losses;
 mod modes;
 mod order;

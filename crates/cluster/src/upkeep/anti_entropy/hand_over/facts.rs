@@ -250,12 +250,27 @@ impl HandOver<'_> {
                 }
             }
         }
+        let is_passed_over = self.is_passed_over(route, seats, key, ours).await?;
+        // That claim has come since this pass decided. The next one hands it over as disputed.
+        if is_passed_over && self.may_have_been_given_up(route, key, ours, None).await {
+            return Err(Refusal::Unreachable);
+        }
+        Ok(is_passed_over)
+    }
+
+    /// Whether `seats` are two voters, and a claim on another version of its name has come after `ours`.
+    pub(super) async fn is_passed_over(
+        &self,
+        route: &Route,
+        seats: &[Seat],
+        key: &Key,
+        ours: Stat,
+    ) -> Result<bool, Refusal> {
         // Below the floor, only what an operator may have given up gets this far.
-        let has_failed =
-            route.is_read_quorum(|it| seats.contains(&it)) && !is_below(ours.version, route.floor);
-        Ok(has_failed
-            && route.doubt.is_none()
-            && self.host.coordinator().is_passed_over(key, ours).await?)
+        let can_tell = route.is_read_quorum(|it| seats.contains(&it))
+            && !is_below(ours.version, route.floor)
+            && route.doubt.is_none();
+        Ok(can_tell && self.host.coordinator().is_passed_over(key, ours).await?)
     }
 
     /// Whether one of `seats` is a witness against a value. A claim has that born anew, so they could

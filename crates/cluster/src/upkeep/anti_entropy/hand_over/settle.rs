@@ -123,6 +123,16 @@ impl HandOver<'_> {
                 }
                 BelowFloor::Dead => return Ok(offer.into()),
             }
+        } else if route.versioning.has_versions()
+            && self.may_have_been_given_up(&route, key, *stat, None).await
+        {
+            // It may have been acknowledged, and no claim on another version has replaced it. So it must
+            // be neither dropped as a failed put, nor served.
+            let others = self.still_heard(&route, seats(live_members(&map, id)));
+            is_given_up = self.is_passed_over(&route, &others, key, *stat).await?;
+            if is_given_up {
+                tracing::warn!(path = "given-up", "{}", dispute_notice(&map, key));
+            }
         }
         // Members that have no marks make no round, and would not copy it.
         is_given_up |= self.is_in(id)
