@@ -1,8 +1,12 @@
 //! Enabling and suspending, against nodes with old maps, late writes and restores.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::until;
+use cairn_store::Key;
+use futures::future::{Either, join_all, select};
 
 use super::*;
 use crate::buckets::catalogs::Backup;
@@ -76,19 +80,35 @@ fn a_map_that_is_restored_to_before_the_enabling_serves_every_version() {
     });
 }
 
+/// Lets the drive of `node` flush until it has a version with an id, and nothing after that.
+async fn stop_at_the_first_version(stage: &Stage, node: NodeId) {
+    let drive = stage.machine(node).drives().remove(0);
+    let is_version = |key: &Key| key::version_id(key) != VersionId::Null;
+    while !drive.contents().autopsy().entries.keys().any(is_version) {
+        sleep(Duration::from_micros(20)).await;
+    }
+    drive.delay_next_write(ms(500));
+    drive.stick_flushes(ms(500));
+}
+
+/// The disks are still writing another bucket to their catalogs when the put comes.
 #[test]
 fn nor_does_it_serve_the_null_version_if_the_enabling_was_never_answered() {
     holds_with_and_thanks_to(with_versions, Rule::VersioningInCatalogs, async |stage| {
         let backup = Backup::of(&stage).await;
-        let _untold = stage.hold(READER, [A, B, C], "SyncCatalog");
+        for node in [A, B, C] {
+            stage.machine(node).drives()[0].stick_flushes(ms(200));
+        }
+        drop(stage.client(WRITER).find_or_create_bucket("another"));
+        sleep(ms(50)).await;
         drop(stage.client(READER).set_versioning(Versioning::Enabled));
-        let is_enabled = |map: &cairn_map::Map| {
-            map.bucket(stage.bucket.id).is_some_and(|it| it.settings.versioning.has_versions())
+        sleep(ms(50)).await;
+        let stops = join_all([A, B, C].map(|node| stop_at_the_first_version(&stage, node)));
+        let newer = match select(pin!(stage.add()), stops).await {
+            Either::Left((newer, _)) => newer,
+            Either::Right((_, put)) => put.await,
         };
-        let host = stage.machine(WRITER).host().expect("it runs");
-        until("the writer knows", || is_enabled(&host.node().map())).await?;
-        drop(host);
-        let newer = stage.add().await;
+        assert_ne!(newer.id, VersionId::Null);
         backup.rebuild(&stage).await?;
         stage.until_current(Ok(Some(newer.value))).await
     });

@@ -67,6 +67,9 @@ fn a_get_that_misses_a_put_and_sees_a_later_delete_does_not_show_what_lies_benea
 fn a_get_does_not_show_tags_that_a_version_got_after_it_ceased_to_be_current() {
     needs(Rule::SecondLookAtChangedTags, async |stage| {
         let _unaware = leave_behind(&stage, B);
+        // A get that has to put C on record as behind starts over.
+        let _behind = stage.hold_change(C, "BeginRound");
+        stage.add_without(C).await;
         stage.add_without(B).await;
         let current = stage.add().await;
         let cover_and_tag = async {
@@ -99,7 +102,7 @@ fn a_failed_put_that_a_get_has_shown_is_on_two_disks_though_a_newer_one_lies_els
 fn on_hard_disks_a_get_does_not_wait_for_the_flush_of_a_newer_version() {
     let on_hard_disks = |layout: &mut Layout| {
         with_versions(layout);
-        layout.timing = Timing::Hdd;
+        (layout.timing, layout.store.rotational) = (Timing::Hdd, true);
     };
     let scene = async |stage: Stage| {
         let current = stage.add().await;
