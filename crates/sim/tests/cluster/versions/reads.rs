@@ -102,6 +102,8 @@ fn a_failed_put_that_a_get_has_shown_is_on_two_disks_though_a_newer_one_lies_els
 fn on_hard_disks_a_get_does_not_wait_for_the_flush_of_a_newer_version() {
     let on_hard_disks = |layout: &mut Layout| {
         with_versions(layout);
+        // A read of the bytes would queue behind the flush.
+        layout.config.cache_bytes = 1 << 16;
         (layout.timing, layout.store.rotational) = (Timing::Hdd, true);
     };
     let scene = async |stage: Stage| {
