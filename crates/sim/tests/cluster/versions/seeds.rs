@@ -23,6 +23,7 @@ fn random_runs_keep_every_version_and_make_every_kind_of_request() {
         "acknowledged tags of versions",
         "answered listings of versions",
         "buckets removed",
+        "commits of versions held back",
         "names with versions checked",
     ] {
         assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
