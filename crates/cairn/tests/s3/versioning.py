@@ -191,7 +191,8 @@ class Versions(VersionedTest):
         self.assert_fails("PreconditionFailed", self.delete, "key", IfMatch=etag(b"1"))
         self.assert_fails("PreconditionFailed", self.delete, "key", VersionId=first, IfMatch=etag(b"2"))
         self.assertEqual(self.ids("key"), [second, first])
-        self.delete("key", VersionId=first, IfMatch=etag(b"1"))
+        for _ in range(2):
+            self.delete("key", VersionId=first, IfMatch=etag(b"1"))
         marker = self.delete("key", IfMatch=etag(b"2"))["VersionId"]
         self.assert_fails("NoSuchKey", self.put, "key", IfMatch="*")
         racers = [partial(s3.put_object, **self.at("key"), IfNoneMatch="*") for s3 in (self.s3, self.second, self.third) * 3]

@@ -120,7 +120,9 @@ impl Operations {
         let is_ambiguous = &AtomicBool::new(false);
         let condition = precondition.condition().map(|holds| {
             move |object: Option<&ObjectInfo>| {
-                let is_met = holds(object);
+                // A version with an id never returns, so a delete of one that is gone is a repeat.
+                let is_repeat = object.is_none() && matches!(version_id, Some(VersionId::Own(_)));
+                let is_met = is_repeat || holds(object);
                 let has_twin = object.is_some_and(|it| precondition.is_ambiguous(it));
                 is_ambiguous.store(is_met && has_twin, Relaxed);
                 is_met && !has_twin

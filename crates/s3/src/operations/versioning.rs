@@ -145,7 +145,8 @@ impl Operations {
             Err(Error::DeleteMarker { version_id, .. }) => version_id,
             found => found.or_s3_error()?.info.version_id,
         };
-        if current == VersionId::Null {
+        // The read may have brought a newer map.
+        if current == VersionId::Null || self.versioning_now(bucket) != Versioning::Suspended {
             return Ok(());
         }
         match head(Some(VersionId::Null)).await.map(drop) {
