@@ -50,6 +50,7 @@ events! {
     BackgroundPause "background_pauses" "Times that background work left the processors to clients",
     CopiedByte "copied_bytes" "Bytes of objects that rounds have brought to this node's disks",
     HandOver "handed_over" "Writes that a former member gave to a member which lacked them",
+    LoneRead "lone_reads" "Reads and rounds of listings that one replica answered without a quorum",
     Expiry "expired_uploads" "Abandoned multipart uploads removed",
 }
 

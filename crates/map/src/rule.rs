@@ -93,11 +93,23 @@ pub enum Rule {
     UnvouchedSurvivors,
     /// Under a rebuilt map, a disk stays closed if another history has written to one of its partitions.
     OneHistory,
+    /// Only a member with no mark answers a read by itself.
+    LoneMembersAreUnmarked,
+    /// The registry must show afterwards that it still has none, in the same epoch.
+    LoneReadsAskTheRegistry,
+    /// That registry must not have restarted since it was vouched for.
+    LoneReadsNeedAVouchedRegistry,
+    /// It answers only with absence, or with a version that is known to be committed.
+    LoneVersionsAreCommitted,
+    /// A member takes its version as committed only once each seat has it or is marked as behind.
+    SettlingNeedsEverySeat,
+    /// Those answers and marks are all of one epoch.
+    SettlingInOneEpoch,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 42] = [
+    pub const ALL: [Self; 48] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -140,5 +152,11 @@ impl Rule {
         Self::ConfirmedWithdrawals,
         Self::UnvouchedSurvivors,
         Self::OneHistory,
+        Self::LoneMembersAreUnmarked,
+        Self::LoneReadsAskTheRegistry,
+        Self::LoneReadsNeedAVouchedRegistry,
+        Self::LoneVersionsAreCommitted,
+        Self::SettlingNeedsEverySeat,
+        Self::SettlingInOneEpoch,
     ];
 }

@@ -18,6 +18,8 @@ pub enum Action {
     Store(usize, Disk),
     /// A coordinator catches up with the map.
     Refresh(usize),
+    /// A get that has heard one member reads the registry, and ends.
+    AnswerAlone(usize),
 
     /// A disk flushes of its own accord.
     Flush(Disk),

@@ -17,6 +17,8 @@ pub enum Violation {
     NotLinearizable,
     /// A get that ran now, and asked these disks, would return a value that it may not.
     StaleQuorum(Disks, Value),
+    /// This member could answer alone, and lacks a write that was acknowledged or read.
+    StaleMember(Disk),
     /// The key is doubted, though at most one disk was lost.
     NeedlessDoubt,
     /// With no further fault, the partition would not become whole.
@@ -50,7 +52,9 @@ impl World {
         if self.current.doubt.is_some() && self.past.losses < 2 {
             return Some(Violation::NeedlessDoubt);
         }
-        self.stale_quorum().or_else(|| self.is_calm().then(|| self.healing_violation())?)
+        self.stale_quorum()
+            .or_else(|| self.stale_member())
+            .or_else(|| self.is_calm().then(|| self.healing_violation())?)
     }
 
     /// Why nothing is promised in this state.
@@ -111,6 +115,16 @@ impl World {
         let mut values = readings.filter_map(|(disks, value)| Some((disks, value?)));
         let (disks, value) = values.find(|&(_, value)| !self.register.allows(value))?;
         Some(Violation::StaleQuorum(disks, value))
+    }
+
+    /// The same for gets that one member could answer. Every search checks this.
+    fn stale_member(&self) -> Option<Violation> {
+        let view = &self.current;
+        let is_stale = |&disk: &Disk| {
+            answer(view, self.report(disk, view)).is_some_and(|it| !self.register.allows(it))
+                && view.map.may_answer_alone(view.partition, disk.id())
+        };
+        self.willing(view).iter().find(is_stale).map(Violation::StaleMember)
     }
 
     fn readings(&self, view: &View) -> impl Iterator<Item = (Disks, Option<Value>)> {

@@ -32,6 +32,9 @@ impl World {
                         .extend(self.current.usable.iter().map(|disk| Action::Ask(client, disk)));
                     actions.extend(self.stale.iter().map(|_| Action::BeginStale(client)));
                 }
+                Client::Busy(attempt) if attempt.request.is_lone() => {
+                    self.lone_actions(client, attempt, actions);
+                }
                 Client::Busy(Attempt { view, phase, heard, holders, .. }) => {
                     for disk in view.usable.iter().filter(|&disk| !holders.contains(disk)) {
                         match (phase, heard.contains(disk)) {
@@ -58,7 +61,9 @@ impl World {
 
     pub(crate) fn begin(&mut self, client: usize, view: Arc<View>) -> Option<()> {
         let Client::Waiting(request) = self.clients[client] else { return None };
-        Arc::make_mut(&mut self.register).begin(client, request.operation(client));
+        if request != Request::Settle {
+            Arc::make_mut(&mut self.register).begin(client, request.operation(client));
+        }
         self.advance(client, Attempt::new(request, view, Phase::Asking, None))
     }
 
@@ -68,6 +73,9 @@ impl World {
             self.begin(client, self.current.clone());
         }
         let mut attempt = self.attempt(client).filter(|it| !it.phase.writes())?;
+        if attempt.request.is_lone() {
+            return self.ask_alone(client, disk);
+        }
         let wanted = attempt.request == Request::Get || attempt.view.get(disk.id())?.votes;
         self.reach(disk, &attempt.view).filter(|_| wanted)?;
         if attempt.phase == Phase::Reserving {
@@ -121,7 +129,7 @@ impl World {
     /// An attempt from an earlier epoch that too many disks would refuse can only start over.
     pub(crate) fn retry_hopeless_attempts(&mut self) {
         for client in 0..self.clients.len() {
-            let Client::Busy(Attempt { view, phase, record, heard, holders, .. }) =
+            let Client::Busy(Attempt { request, view, phase, record, heard, holders, .. }) =
                 &self.clients[client]
             else {
                 continue;
@@ -133,13 +141,13 @@ impl World {
                 Phase::Committing => view.is_committed(holders),
                 Phase::ReadRepairing => self.may_show(view, *record, holders),
             };
-            if !hopeful && view.epoch < self.current.epoch {
+            if !hopeful && !request.is_lone() && view.epoch < self.current.epoch {
                 self.refresh(client);
             }
         }
     }
 
-    fn attempt(&self, client: usize) -> Option<Attempt> {
+    pub(crate) fn attempt(&self, client: usize) -> Option<Attempt> {
         let Client::Busy(attempt) = &self.clients[client] else { return None };
         Some(attempt.clone())
     }

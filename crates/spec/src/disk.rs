@@ -120,6 +120,8 @@ pub struct Replica {
     pub(crate) stamped: Holding,
     /// The newest write that it has lost to a roll-back that went unnoticed. Only the checks see it.
     pub(crate) lost: Holding,
+    /// The last version of its own that it has found to be committed. That outlasts a restart.
+    pub(crate) settled: Holding,
     /// The highest counter that a writer has reserved here since the disk opened.
     pub(crate) reserved: u8,
     pub(crate) stragglers: SmallVec<[Straggler; 1]>,

@@ -20,7 +20,7 @@ use crate::disk::{DISKS, Holding, Record};
 use crate::progress::{Attempt, Client, Round};
 use crate::view::View;
 use crate::world::Past;
-use crate::{Allow, Disk, Disks, World};
+use crate::{Allow, Disk, Disks, Request, World};
 
 impl Hash for World {
     fn hash<H: Hasher>(&self, state: &mut H) {
@@ -87,8 +87,10 @@ impl<'a> Print<'a> {
         requests.extend(stragglers().map(|straggler| straggler.sent_in));
 
         let mut all = requests.clone();
-        let held =
-            world.replicas.iter().flat_map(|it| [it.durable, it.unflushed, it.stamped, it.lost]);
+        let held = world
+            .replicas
+            .iter()
+            .flat_map(|it| [it.durable, it.unflushed, it.stamped, it.lost, it.settled]);
         let records = held
             .chain(self::attempts(world).map(|attempt| attempt.record))
             .chain(rounds().map(|round| round.stamped))
@@ -173,7 +175,7 @@ impl<'a> Print<'a> {
         }
 
         self.requests.partition_point(|&epoch| epoch < replica.epoch).hash(out);
-        [replica.durable, replica.unflushed, replica.stamped, replica.lost]
+        [replica.durable, replica.unflushed, replica.stamped, replica.lost, replica.settled]
             .map(|it| self.holding(it))
             .hash(out);
         replica.reserved.hash(out);
@@ -188,6 +190,9 @@ impl<'a> Print<'a> {
         }
         for attempt in attempts(world) {
             (attempt.heard.contains(disk), attempt.holders.contains(disk)).hash(out);
+            if attempt.request == Request::GetAlone {
+                attempt.view.map.may_answer_alone(attempt.view.partition, disk.id()).hash(out);
+            }
         }
 
         let Some(round) = &world.rounds[disk as usize] else { return };

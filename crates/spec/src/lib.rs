@@ -7,12 +7,13 @@
 //! | To learn | Read |
 //! |---|---|
 //! | What a state is | `world.rs` |
-//! | What can happen | `client.rs`, `repair.rs`, `fault.rs` |
+//! | What can happen | `client.rs`, `alone.rs`, `repair.rs`, `fault.rs` |
 //! | What must hold, and where the promises end | `checks.rs` |
 //! | Which states count as one | `fingerprint.rs` |
 //! | How conditional writes are checked | `conditional/` |
 
 mod action;
+mod alone;
 mod bounds;
 mod checks;
 mod client;

@@ -139,16 +139,25 @@ pub enum Request {
     Put,
     /// Writes a tombstone.
     Delete,
+    /// Reads the key from one member.
+    GetAlone,
+    /// No client's: a member asks its peers whether its version is committed.
+    Settle,
 }
 
 impl Request {
+    /// Whether `alone.rs` carries it out.
+    pub(crate) fn is_lone(self) -> bool {
+        matches!(self, Self::GetAlone | Self::Settle)
+    }
+
     pub(crate) fn operation(self, client: usize) -> Operation {
         Operation { writes: self.writes(client), expects: None }
     }
 
     pub(crate) fn writes(self, client: usize) -> Option<Value> {
         match self {
-            Self::Get => None,
+            Self::Get | Self::GetAlone | Self::Settle => None,
             Self::Put => Some(Value::Of(client as u8)),
             Self::Delete => Some(Value::Absent),
         }

@@ -30,6 +30,10 @@ pub fn quick() -> Vec<Bounds> {
         Bounds::new(&[Put, Delete], &[Seal]),
         Bounds::new(&[Delete, Get], &[Seal]),
         Bounds::new(&[Delete], &[Seal, MarkBehind]),
+        Bounds::new(&[Put, GetAlone], &[MarkBehind]),
+        Bounds::new(&[Delete, GetAlone], &[Seal]),
+        Bounds::new(&[Put, GetAlone], &[RollBack]),
+        Bounds::new(&[Put, Settle, GetAlone, GetAlone], &[]),
         Bounds { rounds_at_once: 2, ..Bounds::new(&[Put], &[Crash, RollBack]) },
     ]
 }
@@ -54,6 +58,9 @@ pub fn deep() -> Vec<Bounds> {
         Bounds::new(&[Delete], &[Seal, Any]),
         Bounds::new(&[Delete], &[Seal, Destroy, Destroy]),
         Bounds { rounds_at_once: 3, ..Bounds::new(&[Put], &[Crash, Crash, Crash]) },
+        Bounds::new(&[Put, GetAlone], &[Any]),
+        Bounds::new(&[Put, Settle, GetAlone], &[Any]),
+        Bounds::new(&[Delete, Put, GetAlone], &[Seal]),
         Bounds::new(&[Put], &[Any, Any]),
     ]
 }

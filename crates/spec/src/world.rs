@@ -97,6 +97,7 @@ impl World {
             Action::Deliver(client, disk) => next.write(client, disk, false),
             Action::Store(client, disk) => next.write(client, disk, true),
             Action::Refresh(client) => next.refresh(client),
+            Action::AnswerAlone(client) => next.answer_alone(client),
             Action::Flush(disk) => self[disk].unflushed.map(|_| next[disk].flush()),
             Action::Straggle(disk, which) => next.straggle(disk, which),
             Action::DropTombstone(disk) => next.drop_tombstone(disk),

@@ -42,6 +42,13 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::CompleteRounds => Bounds::new(&[Put], &[MarkBehind, RollBack]),
         Rule::OldDisks => Bounds::new(&[Put], &[Restore, Restore]),
         Rule::DeletedValuesAreDropped => Bounds::new(&[Delete], &[Seal, Restore]),
+        Rule::LoneMembersAreUnmarked => Bounds::new(&[Put, GetAlone], &[MarkBehind]),
+        Rule::LoneReadsAskTheRegistry => Bounds::new(&[Put, GetAlone], &[MarkBehind, Lag]),
+        Rule::LoneVersionsAreCommitted => Bounds::new(&[Put, GetAlone], &[]),
+        Rule::SettlingNeedsEverySeat => Bounds::new(&[Put, Settle, GetAlone], &[]),
+        Rule::SettlingInOneEpoch => Bounds::new(&[Put, Settle, GetAlone], &[MarkBehind]),
+        // The model's registry is never restored. The simulator's `lone_members` tests miss this.
+        Rule::LoneReadsNeedAVouchedRegistry => return None,
         // These take four faults or more, too many for a quick search. `stories.rs` misses them.
         Rule::JoinersAreHeard | Rule::FormerMembersAreHeard | Rule::HandOver => return None,
         // These are missed in `conditional.rs`, and the last in the simulator's `conditions` tests.

@@ -32,7 +32,7 @@ impl Committed {
         slot.store(fingerprint, Relaxed);
     }
 
-    fn contains(&self, key: &[u8], version: Version) -> bool {
+    pub fn contains(&self, key: &[u8], version: Version) -> bool {
         let (slot, fingerprint) = self.locate(key, version);
         slot.load(Relaxed) == fingerprint
     }

@@ -8,6 +8,7 @@ use cairn_disk::Priority;
 use cairn_map::Bucket;
 use cairn_store::{Key, Stat};
 
+use super::alone;
 use super::attempts::{Access, Attempts};
 use super::quorum_read::{Finding, Goal, QuorumRead};
 use super::tally::{Holding, version};
@@ -46,7 +47,7 @@ impl Coordinator {
         {
             return Ok(salvaged);
         }
-        self.open(key, read).await
+        alone::allowed(self.open(key, read)).await
     }
 
     /// The same for a caller that ignores the tags in the metadata. If every copy of a change of

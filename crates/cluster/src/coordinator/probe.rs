@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_map::Presence;
 use cairn_store::Key;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
+use super::alone;
 use super::attempts::Attempts;
 use super::quorum_read::{Goal, QuorumRead};
 use crate::message::Refusal;
@@ -19,7 +21,8 @@ impl Coordinator {
     /// Whether a quorum answers within `limit` for most keys.
     ///
     /// It does not ask for all. A few partitions that are down are down for every node, and
-    /// sending no requests to any node would not help.
+    /// sending no requests to any node would not help. For the same reason, one member will do where
+    /// the map says that no node can have a quorum.
     pub(crate) async fn reaches_most_keys(self: &Arc<Self>, limit: Duration) -> bool {
         let probe = |number| self.reaches(key::probe(number), limit);
         let probes: FuturesUnordered<_> = (0..SAMPLE_KEYS).map(probe).collect();
@@ -30,10 +33,10 @@ impl Coordinator {
     async fn reaches(self: &Arc<Self>, key: Key, limit: Duration) -> bool {
         let mut attempts = Attempts::new(self, limit);
         while let Ok(route) = self.node.route(&key) {
-            match QuorumRead::new(self, route, &key, Goal::Stat, attempts.retries.deadline)
-                .run()
-                .await
-            {
+            let is_down = !route.is_read_quorum(|seat| route.disks[seat].presence == Presence::Up);
+            let mut read =
+                QuorumRead::new(self, route, &key, Goal::Stat, attempts.retries.deadline);
+            match if is_down { alone::allowed(read.run()).await } else { read.run().await } {
                 // Turning clients away from a busy node would only overload the next.
                 Ok(_) | Err(Refusal::Busy) => return true,
                 Err(refusal) if attempts.retries.recover(refusal).await.is_err() => break,

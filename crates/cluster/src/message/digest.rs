@@ -61,10 +61,26 @@ impl Slices {
         self.0[slice / 64] & 1 << (slice % 64) != 0
     }
 
+    pub fn insert(&mut self, slice: usize) {
+        self.0[slice / 64] |= 1 << (slice % 64);
+    }
+
+    pub fn remove_all(&mut self, others: Self) {
+        self.0.iter_mut().zip(others.0).for_each(|(word, other)| *word &= !other);
+    }
+
     /// Keeps only those whose digests differ.
     pub fn narrow(&mut self, ours: &[Digest], theirs: &[Digest]) {
         for slice in (0..SLICES).filter(|&slice| ours.get(slice) == theirs.get(slice)) {
             self.0[slice / 64] &= !(1 << (slice % 64));
         }
+    }
+}
+
+impl FromIterator<usize> for Slices {
+    fn from_iter<I: IntoIterator<Item = usize>>(slices: I) -> Self {
+        let mut all = Self::default();
+        slices.into_iter().for_each(|slice| all.insert(slice));
+        all
     }
 }

@@ -34,6 +34,12 @@ pub trait Archive: Send + Sync + 'static {
 
     /// Replaces them, atomically and durably. Every write waits for this.
     fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>>;
+
+    /// The last record saved of which entries `disk` knows to be committed.
+    fn load_settled(&self, disk: DiskId) -> BoxFuture<'_, Option<Vec<u8>>>;
+
+    /// Replaces it atomically. Nothing waits for this.
+    fn save_settled(&self, disk: DiskId, record: Vec<u8>) -> BoxFuture<'_, Result<(), String>>;
 }
 
 impl RestoreGuard {

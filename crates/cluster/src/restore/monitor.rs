@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_map::DiskId;
 use cairn_map::registry::{Position, Snapshot};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -79,6 +80,14 @@ impl Archive for MonitoredArchive {
 
     fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
         self.monitor(File::FlushCounts, self.archive.save_flush_counts(counts))
+    }
+
+    fn load_settled(&self, disk: DiskId) -> BoxFuture<'_, Option<Vec<u8>>> {
+        self.archive.load_settled(disk)
+    }
+
+    fn save_settled(&self, disk: DiskId, record: Vec<u8>) -> BoxFuture<'_, Result<(), String>> {
+        self.archive.save_settled(disk, record)
     }
 }
 

@@ -183,6 +183,14 @@ impl Device for Drive {
 pub struct Oblivion;
 
 impl crate::Archive for Oblivion {
+    fn load_settled(&self, _: cairn_map::DiskId) -> BoxFuture<'_, Option<Vec<u8>>> {
+        Box::pin(async { None })
+    }
+
+    fn save_settled(&self, _: cairn_map::DiskId, _: Vec<u8>) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
+
     fn load(&self) -> BoxFuture<'_, Option<Snapshot>> {
         Box::pin(async { None })
     }

@@ -30,15 +30,6 @@ fn known_issue_a_survivor_that_is_behind_serves_none_of_its_keys() {
 
 #[test]
 #[should_panic(expected = "all say: a put that survives cannot be read: Unavailable")]
-fn known_issue_a_survivor_that_is_alone_serves_nothing_until_the_others_are_declared_lost() {
-    holds_uncached(async |stage| {
-        [A, B].into_iter().for_each(|node| stage.machine(node).die());
-        expect_to_be_served(&stage).await
-    });
-}
-
-#[test]
-#[should_panic(expected = "all say: a put that survives cannot be read: Unavailable")]
 fn known_issue_two_members_serve_nothing_while_the_third_and_the_registry_are_down() {
     holds_uncached(async |stage| {
         let _down = stage.isolate(REGISTRY);

@@ -22,7 +22,9 @@ mod recent;
 mod round;
 mod seal;
 mod search;
+mod settle;
 mod source;
+mod unsettled;
 mod witness;
 
 pub(super) use digests::Digests;
@@ -30,3 +32,4 @@ pub(super) use hand_over::{HandOver, Unreadable};
 pub(super) use listing::PAGE_ENTRIES;
 pub(super) use partial_writes::PartialWrites;
 pub(super) use round::Lane;
+pub(crate) use settle::SettledRecord;

@@ -11,6 +11,7 @@ mod history;
 mod last_copy;
 mod limits;
 mod marks;
+mod survivors;
 mod tags;
 mod versions;
 
@@ -26,6 +27,7 @@ pub use flushed::check_acknowledgement;
 pub use history::History;
 pub use last_copy::check_destructions;
 pub use limits::Order;
+pub use survivors::demand_settled_keys;
 pub use tags::Tags;
 
 use super::World;

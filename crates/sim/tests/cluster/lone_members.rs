@@ -1,0 +1,278 @@
+//! One member serves what is settled, and nothing of which it cannot be sure.
+
+use cairn_cluster::{ListQuery, Operation};
+use cairn_map::{NodeId, Rule};
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{Message, REGISTRY};
+use cairn_sim::cluster::{Layout, NEVER, WINDOW_BYTES, ms, until};
+
+use crate::stage::*;
+
+async fn let_it_settle(stage: &Stage) {
+    sleep(stage.layout.upkeep.seal_every * 2).await;
+}
+
+fn kill_a_and_b(stage: &Stage) {
+    [A, B].into_iter().for_each(|node| stage.machine(node).die());
+}
+
+fn under(prefix: &str) -> ListQuery {
+    ListQuery { prefix: prefix.into(), limit: 1000, ..ListQuery::default() }
+}
+
+/// Gets and lists `name`. The history checks the answers.
+async fn expect_served(stage: &Stage, through: NodeId, name: &str) -> Played {
+    let client = stage.client(through).hanging_up_after(ms(3000));
+    let error = client.get(name).await.err().or(client.list(under(name)).await.err());
+    error.map_or(Ok(()), |error| Err(Violation(format!("{name} is not served: {error:?}"))))
+}
+
+/// The same, where errors are fine. Says whether either was answered.
+async fn try_to_read(stage: &Stage, through: NodeId, name: &str) -> bool {
+    let client = stage.client(through).hanging_up_after(ms(1000));
+    client.get(name).await.is_ok() | client.list(under(name)).await.is_ok()
+}
+
+async fn expect_errors(stage: &Stage, through: NodeId, name: &str) -> Played {
+    match try_to_read(stage, through, name).await {
+        true => Err(Violation(format!("{name} was served by one member"))),
+        false => Ok(()),
+    }
+}
+
+/// A put of `name` reaches C alone, and fails.
+async fn fail_a_put_on_c(stage: &Stage, name: &str) {
+    let _commits = stage.hold(WRITER, [A, B], "Commit");
+    drop(stage.client(WRITER).hanging_up_after(ms(100)).put(name, 100));
+    sleep(ms(200)).await;
+}
+
+async fn restart_c(stage: &Stage) -> Played {
+    let opened_at = stage.disk(C).opened_at;
+    stage.restart(C);
+    let has_caught_up = |it: cairn_map::Disk| it.opened_at > opened_at && it.is_unmarked(PARTITION);
+    until("C has caught up", || has_caught_up(stage.disk(C))).await
+}
+
+#[test]
+fn objects_absent_keys_and_listings_are_served_through_a_node_that_has_restarted() {
+    holds_uncached(async |stage| {
+        stage.client(WRITER).put("long", 5 * WINDOW_BYTES).await.expect("all are well");
+        let_it_settle(&stage).await;
+        assert_eq!(stage.map().partition(PARTITION).unwrap().seal.0, 0);
+        stage.restart(READER);
+        until("it serves", || stage.machine(READER).host().is_some()).await?;
+        kill_a_and_b(&stage);
+        for pause in [ms(0), ms(10_000)] {
+            sleep(pause).await;
+            for name in [KEY, "long", "absent"] {
+                expect_served(&stage, READER, name).await?;
+            }
+        }
+        assert!(stage.client(WRITER).hanging_up_after(ms(2000)).put(KEY, 100).await.is_err());
+        expect_served(&stage, C, KEY).await
+    });
+}
+
+#[test]
+fn a_deleted_key_is_absent() {
+    holds(async |stage| {
+        stage.client(WRITER).delete(KEY).await.expect("all are well");
+        sleep(stage.layout.upkeep.seal_every).await;
+        let _cut = stage.cut(READER, [A, B]);
+        expect_served(&stage, READER, KEY).await
+    });
+}
+
+#[test]
+fn the_node_that_acknowledged_a_put_serves_it_at_once() {
+    holds_uncached(async |stage| {
+        let _unsettled = stage.hold(C, [A, B], "Holds");
+        stage.put().await?;
+        let _away = [A, B].map(|node| stage.isolate(node));
+        expect_errors(&stage, READER, KEY).await?;
+        expect_served(&stage, WRITER, KEY).await
+    });
+}
+
+/// No floor rises meanwhile.
+#[test]
+fn writes_settle_while_one_member_is_away() {
+    holds_uncached(async |stage| {
+        let _first = stage.isolate(A);
+        stage.put().await?;
+        let_it_settle(&stage).await;
+        let _second = stage.isolate(B);
+        expect_served(&stage, READER, KEY).await
+    });
+}
+
+#[test]
+fn a_survivor_that_stops_cleanly_serves_again() {
+    holds_uncached(async |stage| {
+        let_it_settle(&stage).await;
+        fail_a_put_on_c(&stage, "failed").await;
+        let _away = [A, B].map(|node| stage.isolate(node));
+        stage.machine(C).stop().await;
+        stage.machine(C).start();
+        until("C serves", || !stage.machine(C).replicas().is_empty()).await?;
+        expect_errors(&stage, READER, "failed").await?;
+        expect_served(&stage, READER, KEY).await
+    });
+}
+
+/// A is neither there to compare with, nor marked as behind.
+#[test]
+fn a_member_that_crashed_while_one_was_away_still_knows_what_was_settled() {
+    holds_uncached(async |stage| {
+        let_it_settle(&stage).await;
+        let _first = stage.isolate(A);
+        restart_c(&stage).await?;
+        let _second = stage.isolate(B);
+        expect_served(&stage, READER, KEY).await
+    });
+}
+
+#[test]
+fn a_failed_put_on_a_peer_keeps_nothing_from_settling_after_a_crash() {
+    let counters = holds_uncached(async |stage| {
+        let unsettled = stage.hold(C, [A, B], "Holds");
+        stage.put().await?;
+        restart_c(&stage).await?;
+        sleep(ms(2000)).await;
+        let commits = stage.hold(WRITER, [B, C], "Commit");
+        drop(stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 100));
+        sleep(ms(200)).await;
+        drop((commits, unsettled));
+        let_it_settle(&stage).await;
+        let _cut = stage.cut(READER, [A, B]);
+        expect_served(&stage, READER, KEY).await
+    });
+    assert!(counters.get("settled-key-by-key") > 0);
+}
+
+#[test]
+fn a_failed_put_on_the_survivor_is_not_shown_and_spoils_no_other_key() {
+    holds_thanks_to(Rule::LoneVersionsAreCommitted, async |stage| {
+        stage.client(WRITER).put("other", 100).await.expect("all are well");
+        fail_a_put_on_c(&stage, KEY).await;
+        let_it_settle(&stage).await;
+        let cut = stage.cut(READER, [A, B]);
+        try_to_read(&stage, READER, KEY).await;
+        expect_served(&stage, READER, "other").await?;
+        drop(cut);
+        let _cut = stage.cut(READER, [C]);
+        expect_served(&stage, READER, KEY).await
+    });
+}
+
+#[test]
+fn a_survivor_that_is_behind_answers_nothing_until_it_has_caught_up() {
+    holds_thanks_to(Rule::LoneMembersAreUnmarked, async |stage| {
+        let_it_settle(&stage).await;
+        let (rounds, _cut) = (stage.hold_rounds(C), stage.cut(READER, [A, B]));
+        stage.put_without(C).await?;
+        try_to_read(&stage, READER, KEY).await;
+        drop(rounds);
+        stage.until_whole().await?;
+        let_it_settle(&stage).await;
+        expect_served(&stage, READER, KEY).await
+    });
+}
+
+#[test]
+fn a_member_that_has_not_heard_of_its_mark_answers_nothing_even_if_never_restored() {
+    let never_restored = |layout: &mut Layout| layout.is_never_restored = true;
+    holds_with_and_thanks_to(never_restored, Rule::LoneReadsAskTheRegistry, async |stage| {
+        let_it_settle(&stage).await;
+        let _cut = stage.isolate(C);
+        stage.put().await?;
+        try_to_read(&stage, C, KEY).await;
+        Ok(())
+    });
+}
+
+/// C is cut off and marked, and then reaches only a registry that `restore` has put back.
+async fn lose_the_mark(stage: Stage, restore: fn(&Stage, cairn_map::registry::State)) -> Played {
+    let_it_settle(&stage).await;
+    let (cut, backup) = (stage.isolate(C), stage.registry.backup());
+    stage.put().await?;
+    let _others = [A, B, WRITER, READER].map(|node| stage.isolate(node));
+    sleep(ms(100)).await;
+    restore(&stage, backup);
+    drop(cut);
+    for _ in 0..4 {
+        try_to_read(&stage, C, KEY).await;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restored_registry_that_has_lost_the_mark_is_not_believed() {
+    holds_thanks_to(Rule::LoneReadsNeedAVouchedRegistry, async |stage| {
+        lose_the_mark(stage, |stage, backup| stage.registry.restore(backup)).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "is not linearizable")]
+fn known_issue_a_lone_member_believes_a_registry_that_is_turned_back_with_its_memory() {
+    holds(async |stage| {
+        lose_the_mark(stage, |stage, backup| stage.registry.turn_back(backup)).await
+    });
+}
+
+#[test]
+fn after_a_restart_of_the_registry_an_operator_lets_the_survivor_serve() {
+    holds(async |stage| {
+        let_it_settle(&stage).await;
+        let _away = [A, B].map(|node| stage.isolate(node));
+        stage.registry.restart();
+        expect_errors(&stage, READER, KEY).await?;
+        sleep(ms(6000)).await;
+        let troubles = stage.machine(READER).perform(async |host| host.troubles().await).await;
+        assert!(troubles.unwrap().iter().any(|it| it.contains("trust-registry` lets reads go on")));
+        stage.order(Operation::TrustRegistry).await?;
+        expect_served(&stage, READER, KEY).await
+    });
+}
+
+#[test]
+fn a_survivor_that_crashed_was_rolled_back_or_was_wiped_answers_nothing() {
+    for fault in 0..4 {
+        holds_uncached(async move |stage| {
+            let_it_settle(&stage).await;
+            let backup = stage.back_up(C);
+            stage.put().await?;
+            let _away = [A, B].map(|node| stage.isolate(node));
+            match fault {
+                0 => stage.restart(C),
+                1 => stage.bring_back(C, backup.0),
+                2 => stage.restore(C, backup),
+                _ => stage.wipe(C),
+            }
+            stage.machine(C).start();
+            sleep(ms(3000)).await;
+            expect_errors(&stage, READER, KEY).await?;
+            expect_errors(&stage, READER, "absent").await
+        });
+    }
+}
+
+#[test]
+fn once_all_is_settled_an_idle_cluster_asks_nothing_and_settling_changes_no_map_or_disk() {
+    let unhurried = |layout: &mut Layout| layout.upkeep.seal_every = NEVER;
+    holds_with(unhurried, async |stage| {
+        sleep(ms(5000)).await;
+        stage.put().await?;
+        let flushes = || [A, B, C].map(|it| stage.machine(it).replicas()[0].store.flush_count());
+        let before = (stage.map().epoch(), flushes());
+        sleep(ms(2000)).await;
+        let asked = stage.network.hold(|it: &Message| (it.text)().starts_with("Holds"));
+        sleep(ms(20_000)).await;
+        assert_eq!(((stage.map().epoch(), flushes()), asked.caught()), (before, 0));
+        let _cut = stage.cut(READER, [A, B]);
+        expect_served(&stage, READER, KEY).await
+    });
+}
