@@ -59,7 +59,7 @@ pub fn deep() -> Vec<Bounds> {
         Bounds::new(&[Delete], &[Seal, Destroy, Destroy]),
         Bounds { rounds_at_once: 3, ..Bounds::new(&[Put], &[Crash, Crash, Crash]) },
         Bounds::new(&[Put, GetAlone], &[Any]),
-        Bounds::new(&[Put, Settle, GetAlone], &[Any]),
+        Bounds::new(&[Put, Settle, GetAlone], &[MarkBehind]),
         Bounds::new(&[Delete, Put, GetAlone], &[Seal]),
         Bounds::new(&[Put], &[Any, Any]),
     ]

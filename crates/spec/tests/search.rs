@@ -46,7 +46,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::LoneReadsAskTheRegistry => Bounds::new(&[Put, GetAlone], &[MarkBehind, Lag]),
         Rule::LoneVersionsAreCommitted => Bounds::new(&[Put, GetAlone], &[]),
         Rule::SettlingNeedsEverySeat => Bounds::new(&[Put, Settle, GetAlone], &[]),
-        Rule::SettlingInOneEpoch => Bounds::new(&[Put, Settle, GetAlone], &[MarkBehind]),
+        // This takes a million states, and is in the deep suite. `stories.rs` misses it.
+        Rule::SettlingInOneEpoch => return None,
         // The model's registry is never restored. The simulator's `lone_members` tests miss this.
         Rule::LoneReadsNeedAVouchedRegistry => return None,
         // These take four faults or more, too many for a quick search. `stories.rs` misses them.

@@ -25,10 +25,9 @@ mod search;
 mod settle;
 mod source;
 mod unsettled;
-mod witness;
 
 pub(super) use digests::Digests;
-pub(super) use hand_over::{HandOver, Unreadable};
+pub(super) use hand_over::{HandOver, Unreadable, is_there, live_members};
 pub(super) use listing::PAGE_ENTRIES;
 pub(super) use partial_writes::PartialWrites;
 pub(super) use round::Lane;
