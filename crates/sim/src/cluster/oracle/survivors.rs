@@ -67,7 +67,7 @@ fn is_at_rest(world: &World) -> bool {
     world.trouble().is_none()
         && map.moving().next().is_none()
         && map.bucket(world.bucket.id).is_some_and(|it| !it.in_doubt && it.closing.is_none())
-        && matches!(world.registry.execute(Call::CheckRun), Ok(Answer::Run(run)) if run.is_vouched)
+        && matches!(world.registry.execute(Call::Run), Ok(Answer::Run(run)) if run.is_vouched)
 }
 
 /// The openings of the members, and the version that they all have of `name`. `None` if they differ,

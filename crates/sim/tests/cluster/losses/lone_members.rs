@@ -3,9 +3,9 @@
 use cairn_cluster::{ListQuery, Operation};
 use cairn_map::{NodeId, Rule};
 use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::{Message, REGISTRY};
-use cairn_sim::cluster::{Layout, NEVER, WINDOW_BYTES, ms, until};
+use cairn_sim::cluster::{Layout, WINDOW_BYTES, ms, until};
 
 use crate::stage::*;
 
@@ -262,14 +262,18 @@ fn a_survivor_that_crashed_was_rolled_back_or_was_wiped_answers_nothing() {
 
 #[test]
 fn once_all_is_settled_an_idle_cluster_asks_nothing_and_settling_changes_no_map_or_disk() {
-    let unhurried = |layout: &mut Layout| layout.upkeep.seal_every = NEVER;
-    holds_with(unhurried, async |stage| {
-        sleep(ms(5000)).await;
+    holds(async |stage| {
+        let hold = || stage.network.hold(|it: &Message| (it.text)().starts_with("Holds"));
+        let unsettled = hold();
         stage.put().await?;
+        // A store confirms its last batch with one more.
+        sleep(ms(5000)).await;
+        assert!(unsettled.caught() > 0);
         let flushes = || [A, B, C].map(|it| stage.machine(it).replicas()[0].store.flush_count());
         let before = (stage.map().epoch(), flushes());
+        drop(unsettled);
         sleep(ms(2000)).await;
-        let asked = stage.network.hold(|it: &Message| (it.text)().starts_with("Holds"));
+        let asked = hold();
         sleep(ms(20_000)).await;
         assert_eq!(((stage.map().epoch(), flushes()), asked.caught()), (before, 0));
         let _cut = stage.cut(READER, [A, B]);
