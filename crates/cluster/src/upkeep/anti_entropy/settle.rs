@@ -110,7 +110,7 @@ impl Host {
             is_wanted.then(|| (id, Inquiry { members, keys, digests, answers: BTreeMap::new() }))
         };
         let mut inquiries: Inquiries = unsettled.iter().filter_map(inquiry).collect();
-        disk.replica.note_all_writes().await.ok()?;
+        disk.finish_writes().await.ok()?;
         let peers = self.ask_peers(disk, &map, &mut inquiries).await;
 
         // A write of a later epoch is not covered by the marks of this one.
@@ -252,7 +252,7 @@ impl Host {
         let mut differing = Vec::new();
         if !roots.is_empty() {
             differing = self.compare(disk, partition_count, roots).await?;
-            disk.replica.note_all_writes().await?;
+            disk.finish_writes().await?;
         }
         let entries = disk.has_each(entries).await?;
         let map = self.node.peek_map();
@@ -314,6 +314,12 @@ impl SettledRecord {
 }
 
 impl ServingDisk {
+    /// Done when every write that it has accepted is durable, and may be shown.
+    async fn finish_writes(&self) -> Result<(), Refusal> {
+        self.replica.store.flush().await?;
+        self.replica.gate.before_showing(self.replica.store.flush_count()).await
+    }
+
     /// For each of `entries`, whether it durably has that version or a higher one.
     async fn has_each(&self, entries: &[(Key, Version)]) -> Result<Vec<bool>, Refusal> {
         let (keys, versions): (Vec<_>, Vec<_>) = entries.iter().cloned().unzip();

@@ -1,8 +1,9 @@
 //! With any two nodes away, each key that is settled must be served.
 
 use std::rc::Rc;
+use std::time::Duration;
 
-use cairn_cluster::ListQuery;
+use cairn_cluster::{Error, ListQuery};
 use cairn_map::registry::{Answer, Call};
 use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::Version;
@@ -36,29 +37,55 @@ pub async fn demand_settled_keys(world: &Rc<World>) -> Result<(), Violation> {
     let away: [NodeId; 2] = [first, second];
     let _held = world.network.hold(move |it: &Message| it.from == reader && away.contains(&it.to));
     let client = world.client(reader);
+    let outage = Outage { world, away, since: executor::now() };
     for name in &settled {
-        insist(name, away, async || client.get(name).await.err()).await?;
-        trace::count("settled keys demanded");
+        outage.insist(Some(name), async || client.get(name).await.err()).await?;
     }
     if settled.len() == names.len() {
         let query = ListQuery { limit: 1000, ..ListQuery::default() };
-        insist("the listing", away, async || client.list(query.clone()).await.err()).await?;
-        trace::count("settled listings demanded");
+        outage.insist(None, async || client.list(query.clone()).await.err()).await?;
     }
     Ok(())
 }
 
-async fn insist(
-    what: &str,
+struct Outage<'a> {
+    world: &'a World,
     away: [NodeId; 2],
-    attempt: impl AsyncFn() -> Option<cairn_cluster::Error>,
-) -> Result<(), Violation> {
-    let mut errors = Vec::new();
-    while errors.len() < ATTEMPTS {
-        let Some(error) = attempt().await else { return Ok(()) };
-        errors.push(error);
+    since: Duration,
+}
+
+impl Outage<'_> {
+    /// `attempt` gets `name`, or lists all names.
+    async fn insist(
+        &self,
+        name: Option<&str>,
+        attempt: impl AsyncFn() -> Option<Error>,
+    ) -> Result<(), Violation> {
+        let mut errors = Vec::new();
+        while errors.len() < ATTEMPTS {
+            let Some(error) = attempt().await else {
+                trace::count(name.map_or("settled listings served", |_| "settled keys served"));
+                return Ok(());
+            };
+            errors.push(error);
+        }
+        if self.has_marked_a_survivor(name) {
+            trace::count("settled reads excused, as a survivor fell behind");
+            return Ok(());
+        }
+        let (what, away) = (name.unwrap_or("the listing"), self.away);
+        Err(Violation(format!("{what} is settled, but with {away:?} away it gives {errors:?}")))
     }
-    Err(Violation(format!("{what} is settled, but with {away:?} away it gives {errors:?}")))
+
+    /// The two that are away go on with their sweeps, and the third may miss one of those writes.
+    fn has_marked_a_survivor(&self, name: Option<&str>) -> bool {
+        self.world.registry.maps_since(self.since).iter().any(|map| {
+            let in_reach =
+                map.disks().filter(|it| !self.away.contains(&self.world.machine_of(it).id));
+            let mut marks = in_reach.flat_map(|disk| disk.behind.iter());
+            marks.any(|id| name.is_none_or(|name| id == self.world.partition(map, name)))
+        })
+    }
 }
 
 /// A registry that has restarted is not vouched for while a node stays dead.
