@@ -72,7 +72,8 @@ def forgeries(entries):
         yield "a wrong byte", "P4", [*story, {**read, "crc": read["crc"] ^ 1}]
         yield "a wrong size", "P4", [*story, {**read, "size": read["size"] + 1}]
         yield "a refused put that is read", "P3", [{**put, "outcome": "refused"}, read]
-        yield "a put acknowledged alone", "P5", [put, alone]
+        yield "a put acknowledged alone", "P5", [put, {**alone, "reaches_registry": True}]
+        yield "a read without peer or registry", "P5", [*story, {**read, **late}, {**alone, "node": read["node"], "since": end - 1, "start": end + 2}]
         yield "a read before its put", "P2", [*story, {**read, "start": -2, "end": -1}]
         yield "an error where a value is due", "P1", [*story, {**read, "outcome": "failed", "must": True}]
         if len(writes) == 1 and "tag" in put:

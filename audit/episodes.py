@@ -78,8 +78,9 @@ def all_stutter(rig):
 @episode
 def one_is_cut_off(rig):
     [node] = some(rig, 1)
-    rig.cut([node], rig.others(node) + rig.random.choice([[], [REGISTRY]]))
-    with rig.alone(node):
+    unreachable = rig.others(node) + rig.random.choice([[], [REGISTRY]])
+    rig.cut([node], unreachable)
+    with rig.alone(node, reaches_registry=REGISTRY not in unreachable):
         linger_perhaps_until_given_up(rig)
     rig.heal()
 

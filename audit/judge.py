@@ -17,7 +17,7 @@ PROMISES = {
     "P2": "each key is linearizable, and values are never mixed",
     "P3": "a delete never reverts, and a refused put never appears",
     "P4": "every byte returned is the byte that was put",
-    "P5": "a node that has no peer acknowledges nothing",
+    "P5": "a node that has no peer acknowledges nothing, and without the registry answers nothing",
     "P6": "faults cost no right answer, and the cluster heals",
     "R1": "no disk is erased, and no key forgotten, that may be the last copy",
     "R3": "a write that failed never takes effect over a later one that was acknowledged",
@@ -195,10 +195,14 @@ def check_service(verdicts, requests):
 
 
 def check_lone_nodes(verdicts, requests, events):
-    """A key's three disks are on different nodes, so a node by itself has at most one."""
+    """A key's three disks are on different nodes, so a node by itself has at most one.
+
+    It may answer reads while it reaches the registry. Those are judged like all others.
+    """
     for event in events:
         if event["what"] == "was-alone":
+            reads = () if event.get("reaches_registry") else ("found", "absent", "listed", "tagged")
             for entry in requests:
                 if entry["node"] == event["node"] and event["since"] < entry["start"] < event["start"]:
-                    answered = entry["outcome"] in ("acknowledged", "found", "absent", "listed", "tagged")
+                    answered = entry["outcome"] in ("acknowledged", *reads)
                     verdicts.check("P5", not answered or entry["end"] > event["start"], "served alone", event, entry)

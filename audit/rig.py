@@ -228,11 +228,11 @@ class Rig:
         self.recorder.event("start", targets=nodes)
 
     @contextlib.contextmanager
-    def alone(self, node):
+    def alone(self, node, reaches_registry=True):
         """Vouches that `node` can reach no other for as long as the block runs."""
         since = now()
         yield
-        self.recorder.event("was-alone", node=node, since=since)
+        self.recorder.event("was-alone", node=node, since=since, reaches_registry=reaches_registry)
 
     # The network
 

@@ -197,7 +197,7 @@ def keys_that_every_node_has_cached_change_behind_its_back(rig, client, _seconds
         read_all(rig, keys * 300, rig.nodes)
         rig.isolate(away)
         later_writes(rig, rig.others(away)[0])
-        with rig.alone(away):
+        with rig.alone(away, reaches_registry=False):
             read_all(rig, keys, [away])
         rig.heal()
         read_all(rig, keys * 20, rig.nodes)

@@ -30,6 +30,17 @@ fn known_issue_a_survivor_that_is_behind_serves_none_of_its_keys() {
 
 #[test]
 #[should_panic(expected = "all say: a put that survives cannot be read: Unavailable")]
+fn known_issue_a_survivor_does_not_serve_a_put_that_had_no_time_to_settle() {
+    holds_uncached(async |stage| {
+        let _unsettled = stage.hold(C, [A, B], "Holds");
+        stage.put().await?;
+        [A, B].into_iter().for_each(|node| stage.machine(node).die());
+        expect_to_be_served(&stage).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: a put that survives cannot be read: Unavailable")]
 fn known_issue_two_members_serve_nothing_while_the_third_and_the_registry_are_down() {
     holds_uncached(async |stage| {
         let _down = stage.isolate(REGISTRY);
