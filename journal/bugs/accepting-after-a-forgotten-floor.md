@@ -1,6 +1,6 @@
 # After a rebuild that lost a floor, accepting the survivors can bring deleted values back
 
-Kind: wrong answer. Status: partly fixed. Found by: not recorded; it was already known at commit 13e223f.
+Kind: wrong answer. Status: fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 
@@ -84,10 +84,30 @@ A presumed floor is a note of its own kind, also when it is passed on. It disput
 
 The cost is one pass over the index when such a disk first opens after such a rebuild, and needless disputes: up to all older objects of a partition that the disk had left.
 
+## No note, no seat and no key
+
+The value still returned if none of the disks that knew of the delete had a seat in the rebuilt map, or any key of the partition. Nothing then shows that they were ever in it.
+The run that looks the same is one in which the partition never moved, and those disks dropped tombstones of another.
+
+To presume the floor there too was twice turned down, as was [a refusal](../attacking-kept-copies.md#why-no-refusal-closes-the-last-row). But that weighed a price, and was no proof:
+a dispute is an error in both runs, erases nothing, and has a remedy. So such a disk now also presumes its last rise in **every partition that is in doubt** and has a lower floor.
+The disk recalls its rise first, which puts all of them in doubt.
+
+| Option | Result |
+|---|---|
+| Only where it has a seat or a key, as before | `no_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_key` fails. |
+| In every partition, in doubt or not | That passes. But a plain upgrade disputes the live objects of a cluster that had accepted long ago: `such_a_disk_disputes_nothing_if_it_is_upgraded_after_the_acceptance` fails. It differs in one expression, and was not committed. |
+| Only if the disk's stamp is above the map's | Not built. Any restart raises the stamp, and an opening under the rebuilt map hides the difference. |
+| **In every partition that is in doubt** | Chosen. Both pass on 24 seeds. |
+
+Reading found one trap. A rebuild from a format-7 map that has lost nothing casts the same doubt, and that cleared the map's record of which floors it had kept.
+Each disk would then have taken its rise for forgotten, and disputed all that it lacks. `RecallFloor` now empties each span and keeps its start (`a_rebuilt_map_has_kept_only_the_floors_that_its_copy_had`).
+
+**The cost is high where the rule applies.** With more than three disks, some disk lacks each object, so nearly every object from before the rise is disputed. Each such disk lists every member's index, and disputes one key at a time. That was not timed.
+No command settles them all: each is read as possibly stale and put again (`a_live_object_that_such_a_disk_lacks_is_disputed_and_can_be_put_again`).
+It takes disks that a build before 0.1.0 ran last, the loss of etcd, and every `state_dir` restored.
+
 ## What is left
 
-The value still returns if none of the disks that knew of the delete has a seat in the rebuilt map, or any key of the partition, not even a tombstone. Nothing then shows that they were ever in it.
-`known_issue_a_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_key` shows it.
-
-To presume the floor in every partition would close that. It was not built: in a cluster of more than three disks, some disk lacks each object, so every object from before the rise would be disputed, and no command settles them all.
-[Nor was a refusal](../attacking-kept-copies.md#why-no-refusal-closes-the-last-row).
+By reading, and not staged: a disk presumes only at its first opening after a build before 0.1.0. If 0.1.0 made that opening after the rebuild, it presumes nothing.
+If the survivors were accepted before it, by an earlier build or with the disk away, the value has been served since, and the disk presumes only where it has a seat or a key.
