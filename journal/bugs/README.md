@@ -121,7 +121,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A write that waits for its bucket to reopen stops its node from saving the map, for ever](a-waiting-write-holds-the-archive.md) | fixed |
 | [`accept-survivors` is refused for as long as `replace` keeps being tried on a damaged disk](a-damaged-disk-is-examined-twice.md) | fixed |
 | [A rebuild waits in silence if the only disks that could take it are draining](a-rebuild-waits-for-draining-disks.md) | fixed |
-| [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **open** |
+| [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **partly fixed** |
 | [An old copy does not mend an object that was given tags and then written again](an-old-copy-does-not-mend-a-rewritten-object.md) | **open** |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |

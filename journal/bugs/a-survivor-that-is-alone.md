@@ -1,6 +1,6 @@
 # A last disk serves nothing until the other two are declared lost
 
-Kind: hang or crash. Status: open. Found by: not recorded; it was already known at commit 13e223f.
+Kind: hang or crash. Status: partly fixed. Found by: not recorded; it was already known at commit 13e223f.
 
 ## How it showed
 
@@ -8,27 +8,28 @@ On real processes, two nodes of five died. All 143 keys that were on both gave 5
 
 ## Cause
 
-A read needs two members. One cannot tell dead peers from peers that are cut off and go on without it.
+A read needed two members. One cannot tell dead peers from peers that are cut off and go on without it.
 
-## Why it cannot be fixed while P5 holds
+This entry used to say that it could not be fixed, as [P5](../../docs/promises.md) forbade any read with one disk in reach. That clause was the project's own. The brief forbids only writes, and asks that such an object stay readable.
 
-[P5](../../docs/promises.md) says that no read is answered with fewer than two of a key's disks in reach. This bug is that no read is answered with one in reach. So any fix breaks P5.
+## Fix
 
-That is more than wording. Take three nodes and a registry, and two runs. In the first, A and B have died. In the second they are well, and C is cut off from both, but not from the registry. The same messages reach C in both, so it
-answers in both or in neither. The second is a node with no peer, which the outside check requires to answer no read. In a larger cluster the node that is asked may still have peers, but they hold none of the key, and the same two runs apply.
+A member with no mark answers alone, with absence or with a version that is known to be committed, if the registry confirms it afterwards. P5 now says so. [The design](../one-copy-stays-readable.md).
 
-## Without P5
+## What is left
 
-Dropping P5 would not be enough. A member that has no mark, in a map that is read from the registry after it has answered, has every acknowledged write. But take two more runs, in which C has flushed *v* over *u*.
+**The last writes before the other two went.** Take two runs, in which C has flushed *v* over *u*.
 
 1. A and B flush *v* too, and it is acknowledged. They die, and so does the coordinator, before any further message.
 2. *v* reaches only C, and its coordinator dies. A and B are cut off from C and from the node that is asked.
 
-C and the registry are the same in both. An answer of *u* is stale in the first. An answer of *v* is undone in the second, when A and B serve *u* afterwards. To stop them, C would have to take their votes away for being silent,
-and *v* would be a value that was shown and has one copy.
+C and the registry are the same in both. An answer of *u* is stale in the first. An answer of *v* is undone in the second, when A and B serve *u* afterwards. So the key gives an error, however long one waits,
+and so does a listing that reaches it. The node that acknowledged *v* does serve it, while it remembers that.
 
-So only a version that C knows to be committed could be served. For that to cover every acknowledged put, each would need a third round trip before its answer. Versions below the floor need none, but serving those breaks P5 too. Nothing was built.
+**A survivor that crashes** has no vote until a round, as it may have lost its last flush unnoticed. A clean stop is fine. In a cluster of three, a node that starts alone serves nothing either way: it must first confirm the buckets with most nodes.
+
+**A registry that restarts** while a node is dead is not vouched for, and may have been restored to before a mark. `trust-registry` lets the reads go on, and `status` says so.
 
 ## Test
 
-`known_issue_a_survivor_that_is_alone_serves_nothing_until_the_others_are_declared_lost`, in `crates/sim/tests/cluster/survivors.rs`.
+`crates/sim/tests/cluster/losses/lone_members.rs`, and the finale of every random run. What is left has `known_issue_a_survivor_does_not_serve_a_put_that_had_no_time_to_settle`.

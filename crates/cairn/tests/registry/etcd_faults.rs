@@ -322,3 +322,19 @@ async fn a_long_delta_that_keeps_losing_is_not_written_again_and_outlasts_trimmi
     let read = patiently(async || registry.read(Some(position)).await).await.0.unwrap();
     assert!(read.entries.iter().map(|entry| &entry.delta).eq([&other]));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn most_members_show_that_a_run_goes_on_and_a_restore_that_nobody_has_noted_ends_it() {
+    let mut etcd = EtcdCluster::start();
+    let registry = client(&etcd);
+    founded(&*registry).await;
+    let run = registry.check_run().await.unwrap();
+    let goes_on = async || patiently(async || registry.is_still_in(run).await).await.0;
+    etcd.signal(2, Signal::STOP);
+    assert_eq!(goes_on().await, Ok(true));
+    etcd.signal(2, Signal::CONT);
+    etcd.back_up_while_paused();
+    etcd.restore();
+    assert_eq!(patiently(async || registry.run().await).await.0, Ok(run));
+    assert_eq!(goes_on().await, Ok(false));
+}

@@ -29,7 +29,7 @@ impl RestoreGuard {
                 // The log is read between two sightings of one run, and so is that run's.
                 let run = node.env.registry.run().await.ok().filter(|run| run.is_vouched)?;
                 let map = node.refresh().await.ok()?;
-                (node.env.registry.check_run().await.ok()? == run).then_some(map)
+                node.env.registry.is_still_in(run).await.ok()?.then_some(map)
             }
             .boxed()
         };

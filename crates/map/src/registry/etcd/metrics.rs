@@ -5,7 +5,8 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::{BoxStream, FuturesUnordered};
 use http_body_util::{BodyExt, Empty, Limited};
 use hyper::client::conn::http1;
 use hyper::{Request, Uri, header};
@@ -98,8 +99,8 @@ impl Metrics {
     }
 
     /// For each member that answers, its process, if it shows that.
-    pub async fn processes(&self, client: &Client) -> Vec<Option<Process>> {
-        let look = |member| async move {
+    pub fn processes<'a>(&'a self, client: &'a Client) -> BoxStream<'a, Option<Process>> {
+        let look = move |member| async move {
             let page = tokio::time::timeout(MEMBER_TIMEOUT, self.page(member)).await.ok()?.ok()?;
             Some(Process::on_page(&String::from_utf8_lossy(&page)))
         };
@@ -112,7 +113,9 @@ impl Metrics {
                 process => Some(process),
             }
         };
-        join_all(self.members.iter().enumerate().map(ask)).await.into_iter().flatten().collect()
+        FuturesUnordered::from_iter(self.members.iter().enumerate().map(ask))
+            .filter_map(std::future::ready)
+            .boxed()
     }
 
     async fn page(&self, member: &Uri) -> io::Result<Bytes> {

@@ -10,6 +10,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
 use super::Etcd;
@@ -74,6 +75,10 @@ impl Record {
         self.processes.iter().any(|it| it.is(process))
     }
 
+    fn has_most_of(&self, census: &Census) -> bool {
+        census.seen.iter().filter(|it| self.has(it)).count() > census.members.max(self.members) / 2
+    }
+
     fn note(&mut self, Census { seen, members, .. }: &Census) {
         self.members = *members;
         for process in seen {
@@ -101,8 +106,7 @@ impl Etcd {
             let census = self.census().await?;
             let can_tell = census.can_tell();
             let goes_on = if can_tell {
-                let known = census.seen.iter().filter(|it| recorded.has(it));
-                known.count() > census.members.max(recorded.members) / 2
+                recorded.has_most_of(&census)
             } else if census.answers >= self.metrics.listed().div_ceil(2) {
                 self.drawn.lock().is_some_and(|run| recorded.began_with_or_after(run))
             } else {
@@ -132,6 +136,17 @@ impl Etcd {
             }
             return Ok(record.run());
         }
+    }
+
+    /// Whether most members show that `run` goes on. It does not wait for the rest, and notes nothing.
+    pub(super) async fn most_are_still_in(&self, run: Run) -> Result<bool, Error> {
+        let (recorded, members) = (self.record().await?.0, self.client.voting_members().await?);
+        let (mut pages, mut answers) = (self.metrics.processes(&self.client), Vec::new());
+        while !recorded.has_most_of(&self.count(&members, &answers)) {
+            let Some(answer) = pages.next().await else { return Ok(false) };
+            answers.push(answer);
+        }
+        Ok(recorded.run() == run)
     }
 
     pub(super) async fn vouch_for(&self, id: RunId) -> Result<(), Error> {
@@ -171,16 +186,20 @@ impl Etcd {
 
     async fn census(&self) -> Result<Census, Error> {
         let members = self.client.voting_members().await?;
-        let answers = self.metrics.processes(&self.client).await;
+        let answers: Vec<_> = self.metrics.processes(&self.client).collect().await;
+        let census = self.count(&members, &answers);
+        self.hides_restarts.store(!census.can_tell(), Relaxed);
+        Ok(census)
+    }
+
+    fn count(&self, members: &[u64], answers: &[Option<Process>]) -> Census {
         let mut seen: Vec<_> = answers.iter().flatten().cloned().collect();
         // The pages may be those of some other etcd.
         seen.retain(|process| members.iter().any(|&id| process.is_of(id)));
         seen.sort_by(|a, b| a.member.cmp(&b.member));
         seen.dedup_by(|a, b| a.member == b.member);
         let members = members.len().max(self.metrics.listed());
-        let census = Census { members, answers: answers.len(), seen };
-        self.hides_restarts.store(!census.can_tell(), Relaxed);
-        Ok(census)
+        Census { members, answers: answers.len(), seen }
     }
 
     fn successor(&self, earlier: &Record) -> Record {
