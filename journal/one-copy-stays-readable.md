@@ -45,6 +45,7 @@ Every search now also checks, in each state, that a member which may answer alon
 
 - That demand failed in 3 of the first 811 runs, on listings. A confirmation that a late page had made needless was left unpolled. Its call to the node itself held the lock on the node's report.
 - In one more, a sweep marked the survivor as behind during the cut. The error was right, and the oracle now excuses just that.
+- One swarm in 178 ran out of time. A get turned to one member only after a spell with no event, and each hedge and each new epoch began that anew. It now counts from the start of the request.
 - The first check of the run waited for every member of etcd, which by reading is 3 s if one hangs. It now stops at a majority.
 
 ## On real processes

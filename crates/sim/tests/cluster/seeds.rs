@@ -72,13 +72,14 @@ const ONCE_FAILED: &[u64] = &[
     242929619780917,
     242929619787960,
     118358124827793,
+    81980494751239,
 ];
 
 /// The same for forks.
 const FORKS_THAT_ONCE_FAILED: &[u64] = &[275900628905231];
 
 /// The same for swarms.
-const SWARMS_THAT_ONCE_FAILED: &[u64] = &[182397418603782, 180332452078584];
+const SWARMS_THAT_ONCE_FAILED: &[u64] = &[182397418603782, 180332452078584, 107281350498560];
 
 #[test]
 fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
