@@ -300,7 +300,7 @@ fn a_report_from_before_a_restart_cannot_arrive_once_the_node_has_read_its_last(
 
 /// The simulator cannot turn memory back, so it gives the registry a report from A's future. A does
 /// not read it until the cut is dropped.
-async fn turn_a_back(stage: &Stage) -> Cut {
+pub async fn turn_a_back(stage: &Stage) -> Cut {
     forge_a_report(stage, |disk| disk.flush_count += 1000).await
 }
 
