@@ -8,6 +8,7 @@ use cairn_disk::Priority;
 use cairn_map::Bucket;
 use cairn_store::{Key, Stat, Version};
 
+use super::alone;
 use super::attempts::{Access, Attempts};
 use super::quorum_read::{Finding, Goal, QuorumRead};
 use super::tally::{Holding, version};
@@ -88,7 +89,7 @@ impl Coordinator {
         {
             return shown(address, Ok(salvaged));
         }
-        shown(address, self.open_subject(&subject, read).await)
+        shown(address, alone::allowed(self.open_subject(&subject, read)).await)
     }
 
     /// The same for a caller that ignores the tags in the metadata. If every copy of a change of

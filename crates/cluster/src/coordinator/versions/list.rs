@@ -6,6 +6,7 @@ use cairn_map::Bucket;
 use cairn_store::Key;
 
 use super::walk::{Next, Walk};
+use crate::coordinator::alone;
 use crate::coordinator::get::{Subject, undisputed};
 use crate::coordinator::list::{Item, Scope, page_of};
 use crate::coordinator::quorum_read::Goal;
@@ -45,6 +46,15 @@ impl Coordinator {
     /// That version need not exist any more. But if it is a null version that has since been replaced,
     /// or whose tombstone has been dropped, versions of its name may be listed again.
     pub async fn list_versions(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        query: &ListQuery,
+        after_id: Option<VersionId>,
+    ) -> Result<Listing<ListedVersion>, Error> {
+        alone::allowed(self.page_of_versions(bucket, query, after_id)).await
+    }
+
+    async fn page_of_versions(
         self: &Arc<Self>,
         bucket: &Bucket,
         query: &ListQuery,
