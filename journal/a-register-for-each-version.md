@@ -50,6 +50,9 @@ Both were found by reading the first build, and the scenes in `versions/late_dis
   acknowledged delete. A version that an operator had given up came back in the same way. Such a delete now writes a tombstone.
 - **The rule for hand-overs destroyed acknowledged versions.** It takes what two voters lack for a failed put. After `accept-survivors` that is untrue, and the model has no doubt. Such a version is now handed over as disputed.
 
+The random runs found one more, in the code and not the design. A page of a listing that began within a name compared ids to find the latest version. So it could mark an old null version as the latest, if
+that was being replaced (`swarm`, one seed in 304). It now compares positions.
+
 ## Smaller choices
 
 - **A bit in the kind, and not three more kinds.** `Kind::Version` is 16, and that bit says that a position follows the name. A version's salvaged value, spares and scraps are then of the kinds that an object's are, and their code is unchanged.

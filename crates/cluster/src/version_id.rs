@@ -1,13 +1,10 @@
 //! What names one version of an object, and orders it among the others.
 
 use std::fmt;
-use std::str::FromStr;
 
 use bytes::{Buf, BufMut};
 use cairn_store::{Birth, Version};
 use serde::{Deserialize, Serialize};
-
-use crate::Error;
 
 /// Names one version of an object.
 ///
@@ -22,6 +19,26 @@ pub enum VersionId {
     Null,
     /// One that was written while it was enabled.
     Own(Position),
+}
+
+impl VersionId {
+    /// Where it stands, while its register holds `version`.
+    pub fn position(self, version: Version) -> Position {
+        match self {
+            Self::Own(position) => position,
+            Self::Null => Position::of(version),
+        }
+    }
+
+    pub(crate) fn from_text(text: &str) -> Option<Self> {
+        let half = |digits| u128::from_str_radix(text.get(digits)?, 16).ok().map(u128::to_be_bytes);
+        let position = half(0..32).zip(half(32..64)).and_then(|(high, low)| {
+            Some(Position::from_bytes([high, low].as_flattened().try_into().ok()?))
+        });
+        let id = position.filter(|&it| it != Position::TOP).map_or(Self::Null, Self::Own);
+        // Each id has one spelling.
+        (id.to_string() == text).then_some(id)
+    }
 }
 
 /// Where a version stands among those of its name. The highest is the current one.
@@ -89,23 +106,10 @@ impl fmt::Display for VersionId {
     }
 }
 
-impl FromStr for VersionId {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self, Error> {
-        let half = |digits| u128::from_str_radix(text.get(digits)?, 16).ok().map(u128::to_be_bytes);
-        let position = half(0..32).zip(half(32..64)).and_then(|(high, low)| {
-            Some(Position::from_bytes([high, low].as_flattened().try_into().ok()?))
-        });
-        let id = position.filter(|&it| it != Position::TOP).map_or(Self::Null, Self::Own);
-        // Each id has one spelling.
-        (id.to_string() == text).then_some(id).ok_or(Error::InvalidVersionId)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Error;
 
     #[test]
     fn an_id_is_read_back_from_its_text_and_no_other_text_is_one() {

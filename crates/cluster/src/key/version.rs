@@ -40,10 +40,7 @@ pub fn null_of(register: &Key) -> Key {
 
 /// Where `register` stands among those of its name, while it holds `version`.
 pub fn position(register: &[u8], version: Version) -> Position {
-    match version_id(register) {
-        VersionId::Own(position) => position,
-        VersionId::Null => Position::of(version),
-    }
+    version_id(register).position(version)
 }
 
 /// Every request asks this, so it does not take the key apart.

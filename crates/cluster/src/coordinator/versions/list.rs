@@ -10,6 +10,7 @@ use crate::coordinator::alone;
 use crate::coordinator::get::{Subject, undisputed};
 use crate::coordinator::list::{Item, Scope, page_of};
 use crate::coordinator::quorum_read::Goal;
+use crate::coordinator::tally::version;
 use crate::key::{self, Kind};
 use crate::{
     Coordinator, Error, ListQuery, ListedVersion, Listing, ObjectInfo, Position, VersionId,
@@ -68,7 +69,7 @@ impl Coordinator {
         })?;
         let limit = query.limit.saturating_add(1);
         let mut walk = Walk { limit, ..Walk::default() };
-        // The name that is being listed, and its current version.
+        // The name that is being listed, and where its current version stands.
         let mut latest = None;
         if let Some((null, id)) = resumed.filter(|(null, _)| scope.range.contains(null)) {
             let subject = Subject::Current(null.clone());
@@ -83,7 +84,10 @@ impl Coordinator {
                 }
             };
             walk.beneath = Some((position, held.holding));
-            latest = Some((null[key::HEAD_BYTES..].to_vec(), key::version_id(&current.key)));
+            latest = Some((
+                null[key::HEAD_BYTES..].to_vec(),
+                version(&current.holding).map(|it| key::position(&current.key, it)),
+            ));
         }
         let mut lines = Lines::new(limit);
         let visit = |register: Key, stat| {
@@ -93,8 +97,10 @@ impl Coordinator {
         self.walk(scope.clone(), walk, visit).await?;
         Ok(page_of(&lines.items, query.limit, |key, info| {
             latest.take_if(|(name, _)| name != key.name);
-            let (_, id) = latest.get_or_insert_with(|| (key.name.to_vec(), info.version_id));
-            Some(ListedVersion { info, is_latest: *id == info.version_id })
+            // Not by its id, as a null version may have been replaced since it was read.
+            let position = Some(info.version_id.position(info.version));
+            let (_, top) = latest.get_or_insert_with(|| (key.name.to_vec(), position));
+            Some(ListedVersion { info, is_latest: *top == position })
         }))
     }
 }

@@ -10,10 +10,13 @@ use super::*;
 use crate::hand_over::old_copies::plug_in;
 use crate::losses::accepted_losses::{destroy_the_members, offer_drives};
 
-/// No floor rises while a script runs.
-fn without_seals(layout: &mut Layout) {
-    with_versions(layout);
-    layout.upkeep.seal_every = ms(60_000);
+/// Plays `scene` before any floor has risen. Below one, other rules would decide.
+fn holds_above_the_floor(scene: impl AsyncFn(&Stage) -> Played + Copy + Sync + 'static) {
+    holds_once_enabled(async move |stage: Stage| {
+        scene(&stage).await?;
+        assert_eq!(stage.map().partition(PARTITION).unwrap().floor.0, 0);
+        Ok(())
+    });
 }
 
 /// Gives a backup of what the members have. They are destroyed, and that is accepted.
@@ -28,38 +31,36 @@ async fn give_everything_up(stage: &Stage) -> Result<Image, Violation> {
 
 #[test]
 fn a_version_that_was_given_up_is_not_taken_for_a_failed_put_because_another_was_deleted() {
-    let scene = async |stage: Stage| {
+    holds_above_the_floor(async |stage: &Stage| {
         let lost = stage.add().await;
-        let image = give_everything_up(&stage).await?;
+        let image = give_everything_up(stage).await?;
         stage.erase(stage.add().await.id).await;
-        plug_in(&stage, image).await?;
+        plug_in(stage, image).await?;
         assert_eq!(stage.by_id(lost.id).await, Err(Error::PossiblyStale));
         for id in [lost.id, VersionId::Null] {
             stage.erase(id).await;
         }
         stage.until_current(Ok(None)).await
-    };
-    holds_with(without_seals, enabled(scene));
+    });
 }
 
 #[test]
 fn a_version_that_was_given_up_and_then_deleted_stays_deleted() {
-    let scene = async |stage: Stage| {
+    holds_above_the_floor(async |stage: &Stage| {
         let lost = stage.add().await;
-        let image = give_everything_up(&stage).await?;
+        let image = give_everything_up(stage).await?;
         for id in [lost.id, VersionId::Null] {
             stage.erase(id).await;
         }
-        plug_in(&stage, image).await?;
+        plug_in(stage, image).await?;
         assert_eq!(stage.by_id(lost.id).await, Ok(None));
         stage.until_current(Ok(None)).await
-    };
-    holds_with(without_seals, enabled(scene));
+    });
 }
 
 #[test]
 fn a_failed_null_version_does_not_appear_after_a_delete_that_found_none() {
-    let scene = async |stage: Stage| {
+    holds_above_the_floor(async |stage: &Stage| {
         stage.set_mode(Versioning::Suspended).await;
         stage.erase(VersionId::Null).await;
         stage.add_newcomer().await?;
@@ -72,6 +73,5 @@ fn a_failed_null_version_does_not_appear_after_a_delete_that_found_none() {
         sleep(ms(2000)).await;
         assert_eq!(stage.current().await, Ok(None));
         Ok(())
-    };
-    holds_with(without_seals, scene);
+    });
 }
