@@ -133,7 +133,12 @@ impl Coordinator {
     ) -> Result<Option<Deletion>, Error> {
         let mut proposer = Proposer::prepare_to_remove(self, null, id).await?;
         let finding = proposer.read(id).await?;
-        let found = finding.certain(condition.is_none() && finding.route.doubt.is_none())?;
+        // A bucket's own doubt never ends, and is about what may have come back, not what is missing.
+        let lacks_nothing = finding.route.doubt.is_none() || {
+            let map = self.node.peek_map();
+            key::is_in_doubted_bucket(&map, null) && map.doubted().next().is_none()
+        };
+        let found = finding.certain(condition.is_none() && lacks_nothing)?;
         condition.map_or(Ok(()), |it| check(it, found))?;
         let Some(info) = found else { return Ok(None) };
         let _turn = self.turn_to_delete(null).await?;

@@ -1,8 +1,12 @@
 //! Versions take room, and keep their bucket, until they are deleted by id.
 
+use cairn_map::registry::State;
+use cairn_sim::cluster::{Crash, until};
+
 use super::*;
 use crate::buckets::catalogs::create;
 use crate::disks::full_disks::{fill, unfill};
+use crate::recovery::forgotten_floors::{folders, go_back};
 
 #[test]
 fn a_hidden_version_or_a_lone_marker_keeps_its_bucket_from_being_removed() {
@@ -17,6 +21,33 @@ fn a_hidden_version_or_a_lone_marker_keeps_its_bucket_from_being_removed() {
             assert_eq!(client.remove_bucket().await, Err(Error::BucketNotEmpty));
             client.delete_version(KEY, id).await.expect("all is well");
         }
+        assert_eq!(client.remove_bucket().await, Ok(()));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_removed_bucket_that_has_come_back_in_doubt_can_be_emptied_of_versions_and_removed() {
+    holds_with(with_versions, async |stage| {
+        let bucket = create(&stage).await;
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        client.set_versioning(Versioning::Enabled).await.expect("all is well");
+        let folders = folders(&stage).await;
+        stage.machine(C).crash(Crash::Power);
+        client.remove_bucket().await.expect("it is empty");
+        stage.let_reports_pass().await;
+        go_back(&stage, State::default(), &folders);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        let is_back = || stage.map().bucket(bucket.id).is_some_and(|it| it.in_doubt);
+        until("it is back in doubt", is_back).await?;
+        stage.until_whole().await?;
+
+        client.put(KEY, 100).await.expect("all is well");
+        assert_eq!(client.remove_bucket().await, Err(Error::BucketNotEmpty));
+        let id = client.known_ids(KEY)[0];
+        assert_ne!(id, VersionId::Null);
+        assert_eq!(client.delete_version(KEY, id).await, Ok(()));
         assert_eq!(client.remove_bucket().await, Ok(()));
         Ok(())
     });
