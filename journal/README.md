@@ -70,6 +70,7 @@ that passed all its tests could still lose data.
 | [What real clients found](s3-real-clients.md) | Five faults that the frontend's own tests had missed. Real clients now run with the tests. |
 | [Ignoring what S3 ignores](ignoring-what-s3-ignores.md) | The guard now refuses only what S3 would do, and conditions, checksums, locks and encryption. Ceph's s3-tests went from 1 to 240 of 249. |
 | [Attacking the front door](attacking-the-front-door.md) | An independent check of the new guard, date marks and tags on buckets. An outage, a wrong answer and five misread requests, all mended. |
+| [Versioning through S3](versioning-through-s3.md) | Only an owner destroys an old version, and old versions are never public. A check of rights in the frontend alone lost a race with suspending. |
 | [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
 | [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |
 | [Who gives way](who-gives-way.md) | When a port runs short, it closes the connections that have waited longest and whose owners hold most. **Later** requests were made to wait for that memory, and read buffers were charged. |
@@ -148,6 +149,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Types for hidden state](types-for-hidden-state.md) | Notes are entries with a typed value, converted in place. A claim's fields are in an extension. Disk format 4. |
 | [Requests wait for shared rounds](waiting-clients-keep-the-cluster-down.md) | Waiting clients kept a cluster down after a power cut. Work on all nodes now runs apart from requests, at a bounded rate. |
 | [A cluster that is never restored](a-power-cut-needs-no-operator.md) | An operator can vouch beforehand, and the cluster then starts with most nodes. etcd's Raft index shows a restored snapshot. |
+| [One copy stays readable](one-copy-stays-readable.md) | A member with no mark answers alone, once the registry confirms it. Disks learn from their peers what is committed, and not from the floor. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
 | [Attacking cold starts and upgrades](attacking-cold-starts-and-upgrades.md) | No answer was wrong. A node that missed the end of `--never-restored` still read by it, and is now fenced. |

@@ -93,6 +93,18 @@ pub enum Rule {
     UnvouchedSurvivors,
     /// Under a rebuilt map, a disk stays closed if another history has written to one of its partitions.
     OneHistory,
+    /// Only a member with no mark answers a read by itself.
+    LoneMembersAreUnmarked,
+    /// The registry must show afterwards that it still has none, in the same epoch.
+    LoneReadsAskTheRegistry,
+    /// That registry must not have restarted since it was vouched for.
+    LoneReadsNeedAVouchedRegistry,
+    /// It answers only with absence, or with a version that is known to be committed.
+    LoneVersionsAreCommitted,
+    /// A member takes its version as committed only once each seat has it or is marked as behind.
+    SettlingNeedsEverySeat,
+    /// Those answers and marks are all of one epoch.
+    SettlingInOneEpoch,
     /// A put of a version goes above every counter that was reserved for its name.
     ReserveByName,
     /// A read of a name writes back the tombstones that it passes, and not only its answer.
@@ -131,7 +143,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 59] = [
+    pub const ALL: [Self; 65] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -174,6 +186,12 @@ impl Rule {
         Self::ConfirmedWithdrawals,
         Self::UnvouchedSurvivors,
         Self::OneHistory,
+        Self::LoneMembersAreUnmarked,
+        Self::LoneReadsAskTheRegistry,
+        Self::LoneReadsNeedAVouchedRegistry,
+        Self::LoneVersionsAreCommitted,
+        Self::SettlingNeedsEverySeat,
+        Self::SettlingInOneEpoch,
         Self::ReserveByName,
         Self::WriteBackTombstones,
         Self::AskDeeper,

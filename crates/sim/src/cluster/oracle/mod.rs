@@ -12,6 +12,7 @@ mod last_copy;
 mod limits;
 mod marks;
 mod stacks;
+mod survivors;
 mod tags;
 mod versions;
 
@@ -28,6 +29,7 @@ pub use history::History;
 pub use last_copy::check_destructions;
 pub use limits::Order;
 pub use stacks::{Line, Request, Sight, Stacks, model_id, model_version};
+pub use survivors::demand_settled_keys;
 pub use tags::Tags;
 
 use super::World;

@@ -219,8 +219,8 @@ fn listings_that_cannot_succeed_ask_one_partition_and_not_every_disk() {
         let map = world.map();
         let nodes_of = |it: cairn_map::Partition| it.seats.map(|disk| map.seated(disk).node);
         let members = map.partitions().map(|(_, it)| nodes_of(it)).find(|it| !it.contains(&A));
-        let [down, also_down, _] = members.expect("A is not in every partition");
-        [down, also_down].into_iter().for_each(|it| world.machine(it).crash(Crash::Power));
+        let down = members.expect("A is not in every partition");
+        down.into_iter().for_each(|it| world.machine(it).crash(Crash::Power));
         let list = || world.client(A).list(ListQuery { limit: 10, ..ListQuery::default() });
         assert_eq!(list().await.err(), Some(Error::Unavailable));
 
@@ -237,8 +237,7 @@ fn listings_that_cannot_succeed_ask_one_partition_and_not_every_disk() {
         let asked = asked.lock().expect("no panic").clone();
         assert!(asked.len() <= 3, "{asked:?} were asked");
 
-        world.machine(down).start();
-        world.machine(also_down).start();
+        down.into_iter().for_each(|it| world.machine(it).start());
         world.until_whole().await?;
         assert!(list().await.is_ok());
         Ok(())

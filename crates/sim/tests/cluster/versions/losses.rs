@@ -154,3 +154,16 @@ fn every_version_and_marker_outlasts_the_replacement_of_all_three_disks() {
         Ok(())
     });
 }
+
+#[test]
+fn a_lone_member_serves_settled_versions_and_their_listing() {
+    holds_once_enabled(async |stage| {
+        let (older, current) = (stage.add().await, stage.add().await);
+        cairn_sim::cluster::machinery::executor::sleep(stage.layout.upkeep.seal_every * 2).await;
+        [A, B].into_iter().for_each(|node| stage.machine(node).die());
+        assert_eq!(stage.current().await, Ok(Some(current.value)));
+        assert_eq!(stage.by_id(older.id).await, Ok(Some(older.value)));
+        assert_eq!(stage.listed().await, Ok(vec![current.id, older.id, VersionId::Null]));
+        Ok(())
+    });
+}
