@@ -62,5 +62,21 @@ Other keys never lose their current version, and get the exact judge as well. Ea
 |---|---|---|---|---|
 | 1 | 45 | 43,218 | 31,943 | 0 |
 | 2 | 300 | 278,614 | 170,025 | 0 |
+| 3 | 90 | 24,524 | 12,947 | 0 |
 
 Seed 2 had 80 kills, 67 cuts, 10 wipes, 9 roll-backs and 3 drains, and 15,363 acknowledged deletes by id.
+
+## Times
+
+These are with boto3 and a development build, on three nodes with their disks in memory. The machine was overloaded, so they show only orders of size. Each figure is a median in ms, of three alternating runs.
+
+| The key has | A get | ListObjects of its prefix |
+|---|---|---|
+| No versioning | 2.7, 1.5, 2.4 | 3.5, 2.0, 3.2 |
+| 2 versions | 2.1, 2.0, 2.8 | 2.3, 2.0, 3.1 |
+| 33,390 versions | 2.5, 2.7, 1.9 | 2.7, 3.5, 3.1 |
+
+Under still more load, a key with 100,006 versions was read in 5.5 ms, and all of them were listed in 6.2 s. That run timed out before its comparisons.
+
+A batch of 1,000 deletes by id takes 0.7 s over 1,000 keys, and 4.6 s on one key, whose claims run in turn. On hard disks the latter may outlast a client's timeout; that was not tried.
+**Just after a key's newest 1,000 versions were deleted, a get of it took 26 ms**, as it must pass their tombstones.
