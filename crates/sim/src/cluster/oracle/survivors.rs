@@ -15,6 +15,8 @@ use crate::cluster::machinery::{Message, dice, executor, trace};
 /// A request may be shed, or meet a new epoch just before its deadline.
 const ATTEMPTS: usize = 3;
 
+type Openings = Vec<(DiskId, Epoch)>;
+
 /// For a cluster that has healed. It waits two periods of `seal_every`, and then lets no request of one
 /// node reach two others. The history checks the answers.
 pub async fn demand_settled_keys(world: &Rc<World>) -> Result<(), Violation> {
@@ -99,7 +101,7 @@ fn is_at_rest(world: &World) -> bool {
 
 /// The openings of the members, and the version that they all have of `name`. `None` if they differ,
 /// as after a write that failed.
-fn state(world: &World, name: &str) -> Option<(Vec<(DiskId, Epoch)>, Option<Version>)> {
+fn state(world: &World, name: &str) -> Option<(Openings, Option<Version>)> {
     let (map, key) = (world.map(), world.store_key(name));
     let members = world.members_for(&map, &key);
     let version = |disk| Some(world.drive(disk).contents().autopsy().stat(&key)?.version);
