@@ -9,6 +9,7 @@
 //! misdirected write, does not verify. The place is not in the mask: a move is a plain copy.
 
 use bytes::Bytes;
+use cairn_disk::Buffer;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -28,6 +29,11 @@ pub struct Chunk {
 }
 
 impl Chunk {
+    pub fn new(place: Place, body_bytes: u32, metadata: Option<&Block>, nonce: u32) -> Self {
+        let trailer_bytes = metadata.map_or(0, |it| it.bytes().len() as u32 + CHECKSUM_BYTES);
+        Self { place, body_bytes, trailer_bytes, nonce }
+    }
+
     /// What it takes on disk.
     pub fn footprint(&self, geometry: &Geometry) -> u32 {
         let blocks = self.body_bytes.div_ceil(geometry.block_bytes);
@@ -89,9 +95,10 @@ impl Slot {
         self.place.plus(self.bytes + CHECKSUM_BYTES)
     }
 
-    /// What is written after `block`.
-    pub fn checksum_of(&self, block: &Block) -> [u8; CHECKSUM_BYTES as usize] {
-        (block.checksum() ^ self.mask).to_le_bytes()
+    /// Appends `block` to `data`, as it is to lie here.
+    pub fn store(&self, block: &Block, data: &mut Buffer) {
+        data.extend_from_slice(block.bytes());
+        data.extend_from_slice(&(block.checksum() ^ self.mask).to_le_bytes());
     }
 
     /// The block, if it is intact.

@@ -44,11 +44,22 @@ pub enum Edge {
     HoldBeforeReset,
     /// An extent is reset after the reads of it that are in flight.
     ReadBeforeReset,
+    /// A body's pieces are durable before its record joins the log, so no batch waits for them.
+    BodyBeforeRecord,
+    /// A piece is reset after the record that freed it, and a later batch that confirms that.
+    ConfirmBeforePieceReset,
+    /// A piece's own writes have landed before it or its extent is reset, or that extent is scanned.
+    PieceBeforeReuse,
+    /// A piece is reset after the reads of it that are in flight.
+    ReadBeforePieceReset,
+    /// A hole from before this opening is used after the first checkpoint, and then a whole pass
+    /// over the index.
+    SurveyBeforeReuse,
 }
 
 impl Edge {
     /// Every kind.
-    pub const ALL: [Self; 18] = [
+    pub const ALL: [Self; 23] = [
         Self::BatchBeforeBatch,
         Self::BatchBeforeAcknowledgement,
         Self::BatchBeforeSight,
@@ -67,5 +78,10 @@ impl Edge {
         Self::SuperblockBeforeReset,
         Self::HoldBeforeReset,
         Self::ReadBeforeReset,
+        Self::BodyBeforeRecord,
+        Self::ConfirmBeforePieceReset,
+        Self::PieceBeforeReuse,
+        Self::ReadBeforePieceReset,
+        Self::SurveyBeforeReuse,
     ];
 }

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::place::ExtentId;
+use crate::pieces::Pieces;
+use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
 
-/// Where an extent is in its life: from `Free` to one of the next three, and round again.
+/// Where an extent is in its life: from `Free` to one of the next four, and round again.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Role {
     /// May be overwritten.
@@ -19,7 +20,9 @@ pub enum Role {
     GcOutput,
     /// Holds index runs and manifests.
     Index,
-    /// Was `Log` or `GcOutput`. Its chunks can only die or be moved.
+    /// Is cut into small extents, for large bodies.
+    Split,
+    /// Was `Log`, `GcOutput` or `Split`. Its chunks can only die or be moved.
     Closed,
     /// Holds nothing that is needed, once what its reset waits for is durable.
     Resetting,
@@ -42,7 +45,7 @@ pub struct Extent {
     pub held_bytes: u64,
     /// Scans that are at work in it.
     pub pins: u32,
-    /// The checkpoint that takes it out of what recovery replays.
+    /// The checkpoint that takes it out of what recovery replays, or the writes of its pieces.
     pub replayed_until: Dependency,
     /// All that has been live in it. Not known of an extent from before this opening.
     given_bytes: Option<u64>,
@@ -58,8 +61,10 @@ impl Extent {
 /// The table of all extents.
 pub struct Extents {
     table: Vec<Extent>,
-    /// Handed out lowest first, which keeps a sparse file small and a hard disk's seeks short.
     free: BTreeSet<ExtentId>,
+    /// The middle of the band, if there is one. Otherwise the lowest free extent is handed out,
+    /// which keeps a sparse file small.
+    pub band: Option<ExtentId>,
     /// Those that may have become empty.
     suspects: Vec<ExtentId>,
     /// Counts the extents that the log has filled: time, as the data feels it.
@@ -71,6 +76,10 @@ pub struct Extents {
     pub resetting: u32,
     /// Closed extents that never held much, as their batches were mostly padding and records.
     pub padded: BTreeSet<ExtentId>,
+    pub pieces: Pieces,
+    pub split_count: u32,
+    /// Closed extents that were split before this opening, and will be again after the survey.
+    pub unsurveyed: BTreeSet<ExtentId>,
 }
 
 impl Extents {
@@ -92,6 +101,10 @@ impl Extents {
             released_bytes: 0,
             resetting: 0,
             padded: BTreeSet::new(),
+            band: None,
+            pieces: Pieces::default(),
+            split_count: 0,
+            unsurveyed: BTreeSet::new(),
         }
     }
 
@@ -105,11 +118,58 @@ impl Extents {
 
     /// Takes a free extent into use.
     pub fn allocate(&mut self, role: Role) -> Option<ExtentId> {
-        let id = *self.free.first()?;
+        let id = self.choose(role)?;
         self.clock += u64::from(role == Role::Log);
         self.claim(id, role);
         self.get_mut(id).given_bytes = Some(0);
         Some(id)
+    }
+
+    /// Large bodies go as far from the band as can be, and all else as near to its middle.
+    fn choose(&self, role: Role) -> Option<ExtentId> {
+        let Some(middle) = self.band else { return self.free.first().copied() };
+        let distance = |id: &&ExtentId| id.0.abs_diff(middle.0);
+        let ends = [self.free.first(), self.free.last()];
+        let nearest = [self.free.range(middle..).next(), self.free.range(..middle).next_back()];
+        match role {
+            Role::Split => ends.into_iter().flatten().max_by_key(distance).copied(),
+            _ => nearest.into_iter().flatten().min_by_key(distance).copied(),
+        }
+    }
+
+    /// Takes a free extent into use as one hole.
+    pub fn split(&mut self, extent_bytes: u32) -> Option<ExtentId> {
+        let id = self.allocate(Role::Split)?;
+        self.split_count += 1;
+        self.pieces.add_hole(Place::start_of(id), extent_bytes);
+        Some(id)
+    }
+
+    /// Splits again the extents that have waited for the survey, around the pieces that it `found`.
+    pub fn split_surveyed(&mut self, found: &mut Pieces, extent_bytes: u32) {
+        for id in std::mem::take(&mut self.unsurveyed) {
+            self.get_mut(id).role = Role::Split;
+            self.split_count += 1;
+            self.pieces.adopt(found, id, extent_bytes);
+        }
+    }
+
+    /// Whether the next opening should survey it.
+    pub fn counts_as_split(&self, id: ExtentId) -> bool {
+        self[id].role == Role::Split || self.unsurveyed.contains(&id)
+    }
+
+    /// Counts a pointer to, or a hold on, the chunk at `place`, in its piece if it has one.
+    pub fn refer(&mut self, place: Place) {
+        if self[place.extent].role == Role::Split {
+            self.pieces.refer(place);
+        }
+    }
+
+    pub fn release(&mut self, place: Place) {
+        if self[place.extent].role == Role::Split {
+            self.pieces.release(place);
+        }
     }
 
     /// Gives an extent the role that recovery found it in.
@@ -121,6 +181,7 @@ impl Extents {
 
     /// Nothing more will be appended to it.
     pub fn close(&mut self, id: ExtentId, replayed_until: Dependency) {
+        self.split_count -= u32::from(self[id].role == Role::Split);
         self.get_mut(id).role = Role::Closed;
         self.get_mut(id).replayed_until = replayed_until;
         self.suspects.push(id);
@@ -172,12 +233,13 @@ impl Extents {
         self.suspect(id);
     }
 
-    /// A closed extent that nothing points into any more, if there is one.
+    /// A closed or split extent that nothing points into any more, if there is one.
     pub fn poll_empty(&mut self, mind_holds: bool) -> Option<ExtentId> {
         while let Some(id) = self.suspects.pop() {
             let Extent { role, usage, held_bytes, pins, .. } = self[id];
             let held = mind_holds && held_bytes > 0;
-            if role == Role::Closed && usage.live_bytes == 0 && pins == 0 && !held {
+            let is_candidate = matches!(role, Role::Closed | Role::Split);
+            if is_candidate && usage.live_bytes == 0 && pins == 0 && !held {
                 return Some(id);
             }
         }
@@ -188,6 +250,7 @@ impl Extents {
         self.get_mut(id).role = Role::Resetting;
         self.resetting += 1;
         self.padded.remove(&id);
+        self.unsurveyed.remove(&id);
     }
 
     pub fn end_reset(&mut self, id: ExtentId) {

@@ -158,6 +158,11 @@ impl Geometry {
         (self.extent_bytes / 4).min(2 * MIB)
     }
 
+    /// So much of a large body is gathered, and then written in one place.
+    pub(crate) fn body_piece_bytes(&self) -> u32 {
+        (self.extent_bytes / 4).min(8 * MIB)
+    }
+
     /// The size at which directories and manifests are cut.
     pub(crate) fn piece_bytes(&self) -> u32 {
         (self.extent_bytes / 8).min(MIB)

@@ -20,6 +20,16 @@ pub struct Stats {
     pub free_extents: u32,
     /// Extents that will be free once what their reset waits for is durable.
     pub resetting_extents: u32,
+    /// Extents that are cut into small ones, for large bodies.
+    pub split_extents: u32,
+    /// What may be written of those.
+    pub hole_bytes: u64,
+    /// Extents that were split before this opening, and whose holes have not been found yet.
+    pub unsurveyed_extents: usize,
+    /// Pieces of bodies that will be holes once what their reset waits for is over.
+    pub resetting_pieces: usize,
+    /// Whether a piece of a body is on its way to being durable.
+    pub writing_body: bool,
     /// The counts of free extents at which garbage collection starts and writes wait.
     pub watermarks: Watermarks,
     /// The free extents that are kept for compacting the index, and are not lent to clients.
@@ -49,14 +59,20 @@ pub struct Stats {
 
     /// Reads, writes, flushes and resets.
     pub io: IoStats,
-    /// Bytes of bodies appended to the log.
+    /// Bytes of bodies written, in the log or beside it.
     pub put_bytes: u64,
-    /// Those, with the frames, records, echoes and padding of their batches.
+    /// Those in the log, with the frames, records, echoes and padding of their batches.
     pub logged_bytes: u64,
     /// Bytes copied by garbage collection.
     pub moved_bytes: u64,
     /// Extents that garbage collection set out to empty.
     pub reclaimed_extents: u64,
+    /// Those of them that were split.
+    pub reclaimed_splits: u64,
+    /// Pieces of bodies that have become holes.
+    pub piece_resets: u64,
+    /// Large bodies that went to the log, as there was no hole and no extent to split.
+    pub bodies_sent_to_log: u64,
     /// Passes over the index for garbage collection and scrub.
     pub reverse_index_builds: u64,
     /// Checkpoints completed.

@@ -27,8 +27,8 @@ use crate::{Geometry, Label, OpenError, codec};
 
 const MAGIC: [u8; 8] = *b"CairnExt";
 const FORMAT: u32 = 4;
-/// Each later one only adds to this. Format 3 added the last field of the manifest, and format 4 more
-/// forms of index entry.
+/// Each later one only adds to this. Formats 3 and 4 each added a last field to the manifest, and
+/// format 4 more forms of index entry and of record.
 const OLDEST_FORMAT: u32 = 2;
 const SIGNPOST: [u8; 8] = *b"CairnEnd";
 /// Stands in for the superblock while a disk is being formatted, and says that nothing on it
@@ -141,12 +141,31 @@ pub struct Manifest {
     pub runs: Vec<Vec<Mirrored>>,
     /// The scrub's present pass has verified the extents before this one.
     pub scrubbed_to: ExtentId,
+    pub split: ExtentSet,
+}
+
+/// One bit for each extent, the lowest first. Zeros at the end may be left out.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct ExtentSet(Vec<u8>);
+
+impl ExtentSet {
+    pub fn contains(&self, ExtentId(nth): ExtentId) -> bool {
+        self.0.get(nth as usize / 8).is_some_and(|byte| byte >> (nth % 8) & 1 == 1)
+    }
+
+    pub fn set(&mut self, extent: ExtentId, is_in: bool) {
+        if self.contains(extent) != is_in {
+            let byte = extent.0 as usize / 8;
+            self.0.resize(self.0.len().max(byte + 1), 0);
+            self.0[byte] ^= 1 << (extent.0 % 8);
+        }
+    }
 }
 
 impl Manifest {
-    /// One of format 2 lacks the last field, which is then zero.
+    /// One of format 3 lacks the last field, and one of format 2 two. They are then zero or empty.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        codec::decode(bytes).or_else(|| codec::decode(&[bytes, &[0]].concat()))
+        (0..=2).find_map(|lacking| codec::decode(&[bytes, &[0; 2][..lacking]].concat()))
     }
 
     /// Whether a manifest that was read from disk can be used. No honest counter comes near the

@@ -7,6 +7,7 @@
 mod allowance;
 mod client;
 mod damage;
+mod large_bodies;
 mod noise;
 mod oracle;
 mod rig;
@@ -20,6 +21,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub use self::allowance::Allowance;
+pub use self::large_bodies::Mix;
 pub use self::rig::Rig;
 pub use self::run::Conformance;
 pub use self::scenario::{Aim, Crash, Hazard, Op, Pace, Put, Scenario, Setup};

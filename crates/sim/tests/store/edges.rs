@@ -17,6 +17,7 @@ pub fn story_of(edge: Edge) -> Option<Story> {
         Edge::ConfirmBeforeReset => Some(|seed, omit| lose_a_delete_to_rot(seed, omit, false)),
         Edge::TailBeforeReset => Some(|seed, omit| lose_a_delete_to_rot(seed, omit, true)),
         Edge::AbandonedCompactionBeforeSuperblock => Some(abandon_a_compaction),
+        Edge::ConfirmBeforePieceReset => Some(crate::bodies::lose_the_delete_of_a_body_to_rot),
         _ => None,
     }
 }

@@ -131,4 +131,6 @@ pub enum Record<'a> {
     },
     /// Garbage collection's copies have been written up to here.
     GcHead(Place),
+    /// This extent has been split into small ones.
+    Split(ExtentId),
 }

@@ -12,7 +12,6 @@ use cairn_disk::{Activity, Buffer, Priority};
 
 pub use self::batch::{FRAME_BYTES, Frame, Position, Record, Section};
 pub use self::replay::{Replayed, replay};
-use crate::block::CHECKSUM_BYTES;
 use crate::chunk::{Chunk, Slot};
 use crate::extent::Role;
 use crate::medium::Medium;
@@ -125,9 +124,7 @@ impl Log {
         nonce: u32,
     ) -> Chunk {
         let geometry = medium.geometry;
-        let trailer_bytes =
-            metadata.as_ref().map_or(0, |m| m.bytes().len() as u32 + CHECKSUM_BYTES);
-        let mut chunk = Chunk { place: self.position.place, body_bytes, trailer_bytes, nonce };
+        let mut chunk = Chunk::new(self.position.place, body_bytes, metadata.as_ref(), nonce);
         let footprint = chunk.footprint(&geometry);
         let (start, open) = self.make_room(medium, footprint);
         chunk.place = start.plus(FRAME_BYTES + open.chunk_bytes);
@@ -244,10 +241,7 @@ impl Log {
 
         let mut batch = Buffer::for_writing(written_bytes as usize);
         batch.resize(FRAME_BYTES as usize);
-        for (slot, block) in &open.blocks {
-            batch.extend_from_slice(block.bytes());
-            batch.extend_from_slice(&slot.checksum_of(block));
-        }
+        open.blocks.iter().for_each(|(slot, block)| slot.store(block, &mut batch));
         let sections = [&batch[FRAME_BYTES as usize..], &self.echo, &open.records].map(Section::of);
         batch.extend_from_slice(&self.echo);
         batch.extend_from_slice(&open.records);

@@ -18,7 +18,7 @@ use crate::extent::Role;
 use crate::index::{Mirrored, Run, RunBuilder};
 use crate::place::ExtentId;
 use crate::scheduler::Dependency;
-use crate::superblock::{self, Manifest, Superblock};
+use crate::superblock::{self, ExtentSet, Manifest, Superblock};
 use crate::{Edge, Error, Label, Opened, codec};
 
 struct Checkpoint {
@@ -139,6 +139,8 @@ impl Store {
             self.medium.extents.close(extent, published);
             self.medium.extents.weigh(extent, self.medium.geometry.padded_below_bytes());
         }
+        let (mut split, extents) = (ExtentSet::default(), &self.medium.extents);
+        extents.iter().for_each(|(id, _)| split.set(id, extents.counts_as_split(id)));
         let manifest = Manifest {
             openings: self.checkpoints.openings,
             closed: self.phase == Phase::Closing,
@@ -148,6 +150,7 @@ impl Store {
             usages: self.medium.extents.iter().map(|(_, extent)| extent.usage).collect(),
             runs: Vec::new(),
             scrubbed_to: self.scrub.save_place(),
+            split,
         };
         self.index.frozen = Some(std::mem::take(&mut self.index.memtable));
         let run = Run::new(self.index.next_run_id(), self.medium.extents.clock);
@@ -228,6 +231,9 @@ impl Store {
         self.outputs.push_back(Output::Answer(Box::new(|| drop(written))));
         self.checkpoints.completed += 1;
         self.stats.checkpoints += 1;
+        if self.checkpoints.completed == 1 {
+            self.begin_survey();
+        }
         self.review_index(grew);
         self.compaction_reserve.recalled &=
             self.medium.extents.free_count() <= self.reserve_for(Need::Chunk);

@@ -15,6 +15,10 @@ impl Store {
             match extent.role {
                 Role::Index => [0, extent_bytes, 0],
                 role if role == Role::Free || upcoming.contains(&id) => [0, 0, extent_bytes],
+                Role::Split => {
+                    let live = extent.needed_bytes().min(extent_bytes);
+                    [live, 0, extent_bytes - live]
+                }
                 _ => [extent.needed_bytes().min(extent_bytes - unwritten), 0, unwritten],
             }
         });

@@ -97,10 +97,13 @@ impl Store {
         progressed
     }
 
-    /// Schedules the reset of every extent that has become empty.
+    /// Schedules the reset of every extent and piece that has become empty.
     pub(super) fn reset_empty_extents(&mut self) {
         let mind_holds = self.medium.scheduler.keeps(Edge::HoldBeforeReset);
         while let Some(extent) = self.medium.extents.poll_empty(mind_holds) {
+            if self.medium.extents[extent].role == Role::Split {
+                self.close_split(extent);
+            }
             self.gc.scanner.forget(extent);
             self.scrub.scanner.forget(extent);
             self.victims.forget(extent);
@@ -115,6 +118,7 @@ impl Store {
             extents.begin_reset(extent);
             scheduler.reset(extent, &[released, passed]);
         }
+        self.reset_dead_pieces();
         // Otherwise resets ride on whatever batch comes next.
         let extents = &self.medium.extents;
         if self.confirm_due

@@ -11,7 +11,8 @@ use rustc_hash::FxHashMap;
 use super::Medium;
 use crate::chunk::Chunk;
 use crate::entry::{Chunks, Entry};
-use crate::{Block, Key};
+use crate::scheduler::Dependency;
+use crate::{Block, Geometry, Key};
 
 /// Names an upload or a reader.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -25,6 +26,10 @@ pub struct Upload {
     pub gives_way: bool,
     /// The bytes in its buffer have given way for long enough, and take their turn among the puts.
     pub overdue: bool,
+    /// The rest of its body goes to pieces of its own, and not to the log.
+    pub is_apart: bool,
+    /// The writes of its pieces so far.
+    pub written: Dependency,
     pub received_bytes: u64,
     /// Received, and not in the log yet.
     pub buffer: VecDeque<Block>,
@@ -40,6 +45,20 @@ pub struct Upload {
     pub complete: bool,
     /// Garbage collection found that one of its chunks had rotted.
     pub damaged: bool,
+}
+
+impl Upload {
+    /// How many blocks of the buffer would make a chunk after the first `skipped`, and their bytes.
+    pub fn chunk_after(&self, skipped: usize, geometry: &Geometry) -> (usize, u32) {
+        let (mut blocks, mut bytes) = (0, 0);
+        for block in self.buffer.range(skipped..) {
+            (blocks, bytes) = (blocks + 1, bytes + block.bytes().len() as u32);
+            if bytes == geometry.chunk_bytes() || !bytes.is_multiple_of(geometry.block_bytes) {
+                break;
+            }
+        }
+        (blocks, bytes)
+    }
 }
 
 /// One version of one object, shared by all who are reading it.
@@ -68,9 +87,9 @@ pub struct Holds {
 }
 
 impl Holds {
-    pub fn new_upload(&mut self, size_bytes: u64, gives_way: bool) -> HoldId {
+    pub fn new_upload(&mut self, size_bytes: u64, gives_way: bool, is_apart: bool) -> HoldId {
         let id = self.next_id();
-        self.uploads.insert(id, Upload { size_bytes, gives_way, ..Upload::default() });
+        self.uploads.insert(id, Upload { size_bytes, gives_way, is_apart, ..Upload::default() });
         id
     }
 
@@ -82,6 +101,11 @@ impl Holds {
 
     pub fn upload(&mut self, id: HoldId) -> Option<&mut Upload> {
         self.uploads.get_mut(&id)
+    }
+
+    /// What uploads have in memory.
+    pub fn gathered_bytes(&self) -> u64 {
+        self.uploads.values().map(|upload| upload.buffer_bytes).sum()
     }
 
     pub fn mark_overdue(&mut self) {
@@ -128,7 +152,7 @@ impl Holds {
         }
     }
 
-    /// Notes that `chunk` of an upload is in the log.
+    /// Notes that `chunk` of an upload has its place.
     pub fn add_chunk(&mut self, id: HoldId, chunk: Chunk, medium: &mut Medium) {
         let Some(upload) = self.uploads.get_mut(&id) else { return };
         let reserved = upload.reserved_bytes.get_or_insert(0);
@@ -197,10 +221,12 @@ impl Holds {
 }
 
 fn hold(chunk: &Chunk, medium: &mut Medium) {
+    medium.extents.refer(chunk.place);
     medium.extents.hold(chunk.place.extent, chunk.footprint(&medium.geometry).into());
 }
 
 fn unhold(chunk: &Chunk, medium: &mut Medium) {
+    medium.extents.release(chunk.place);
     medium.extents.unhold(chunk.place.extent, chunk.footprint(&medium.geometry).into());
 }
 

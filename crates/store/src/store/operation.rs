@@ -1,4 +1,4 @@
-//! How a request waits: for a leaf of the index, for room, or for its answer to be durable.
+//! How a request waits: for a leaf of the index, for room, or for its body or answer to be durable.
 //!
 //! A request is a function that either finishes in one step or says what it lacks, having done
 //! nothing that it cannot do again. It is simply called again when that has come.
@@ -40,6 +40,8 @@ pub type Attempt<T> = Result<(T, Dependency), Halt>;
 pub enum Halt {
     Missed(Miss),
     NoRoom(Need),
+    /// Its body is not durable yet.
+    Awaits(Dependency),
     Refused(Error),
 }
 
@@ -82,6 +84,8 @@ pub struct Operation {
 pub struct Queues {
     /// For each [`Need`], those that wait for it, oldest first.
     waiting_for_room: [VecDeque<Operation>; Need::ALL.len()],
+    /// Commits that wait for their bodies.
+    awaiting: Vec<(Dependency, Operation)>,
     /// The tickets of writes that are not in the log yet.
     unaccepted: BTreeSet<u64>,
     /// Flushes, each waiting for the writes with lower tickets.
@@ -181,6 +185,11 @@ impl Store {
         })
     }
 
+    /// Done when the writes that have joined the log are durable. It waits for no body.
+    pub fn flush_accepted(&mut self) -> Outcome<()> {
+        self.when_running(|store, reply| store.answer(reply, Ok(()), store.log.dependency()))
+    }
+
     /// Starts long work that answers through `reply`.
     pub(super) fn when_running<T>(
         &mut self,
@@ -224,6 +233,12 @@ impl Store {
                 progressed |= self.resume_first(need);
             }
         }
+        let scheduler = &self.medium.scheduler;
+        let landed = self.queues.awaiting.extract_if(.., |it| scheduler.is_durable(it.0));
+        for (_, operation) in Vec::from_iter(landed) {
+            self.resume(operation);
+            progressed = true;
+        }
         progressed
     }
 
@@ -243,7 +258,9 @@ impl Store {
     }
 
     pub(super) fn refuse_waiting(&mut self, error: &Error) {
-        for operation in std::mem::take(&mut self.queues.waiting_for_room).into_iter().flatten() {
+        let for_room = std::mem::take(&mut self.queues.waiting_for_room).into_iter().flatten();
+        let for_bodies = std::mem::take(&mut self.queues.awaiting).into_iter().map(|it| it.1);
+        for operation in for_room.chain(for_bodies) {
             self.refuse(operation, error.clone());
         }
     }
@@ -252,6 +269,7 @@ impl Store {
         match halt {
             Halt::Missed(miss) => self.load_leaves(Load::new(miss), Loader::Operation(operation)),
             Halt::Refused(error) => self.refuse(operation, error),
+            Halt::Awaits(written) => self.queues.awaiting.push((written, operation)),
             Halt::NoRoom(need) => {
                 let queue = &mut self.queues.waiting_for_room[need as usize];
                 let behind = queue.partition_point(|other| other.ticket < operation.ticket);

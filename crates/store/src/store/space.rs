@@ -13,6 +13,7 @@ use super::operation::Halt;
 use super::{HoldId, Output, Phase, Store};
 use crate::block::CHECKSUM_BYTES;
 use crate::index::half_bytes;
+use crate::place::ExtentId;
 use crate::tuning::{
     HEADROOM_SHARE, HEADROOM_WAIT_SHARE, INDEX_WEIGHT, MOST_RUNS, RESERVED_EXTENTS,
 };
@@ -31,18 +32,20 @@ pub enum Need {
     Chunk,
     /// The same, of a long body or a copy.
     Stream,
+    /// A piece of a body, beside the log. It waits for no extent: without one, it goes to the log.
+    Piece,
 }
 
 impl Need {
-    pub const ALL: [Self; 5] =
-        [Self::Move, Self::GcOutput, Self::Record, Self::Chunk, Self::Stream];
+    pub const ALL: [Self; 6] =
+        [Self::Move, Self::GcOutput, Self::Record, Self::Chunk, Self::Stream, Self::Piece];
 
     pub fn spare_extents(self) -> u32 {
         match self {
             Self::Move => 0,
             Self::GcOutput => 1,
             Self::Record => 3,
-            Self::Chunk | Self::Stream => 4,
+            Self::Chunk | Self::Stream | Self::Piece => 4,
         }
     }
 }
@@ -148,6 +151,7 @@ impl Store {
             Need::Move | Need::GcOutput => checkpoints_keep_up,
             Need::Record => checkpoints_keep_up && index.runs.len() < MOST_RUNS,
             Need::Chunk => checkpoints_keep_up && medium.scheduler.has_window(),
+            Need::Piece => return medium.scheduler.has_body_window(),
             Need::Stream => {
                 self.has_room(Need::Chunk)
                     && !medium.scheduler.is_turn_full()
@@ -158,7 +162,7 @@ impl Store {
     }
 
     fn reason_to_wait(&self, need: Need) -> Control {
-        if self.medium.extents.free_count() <= self.reserve_for(need) {
+        if need != Need::Piece && self.medium.extents.free_count() <= self.reserve_for(need) {
             Control::SpaceWait
         } else if need == Need::Stream && self.is_throttling() {
             Control::LargeWriteThrottle
@@ -184,6 +188,13 @@ impl Store {
         Watermarks { high: marks.high.max(marks.low + unsaved), ..marks }
     }
 
+    /// Only a disk that seeks has a band.
+    pub(super) fn place_band(&mut self) {
+        let percent = self.config.band_percent.filter(|_| self.seeks());
+        let middle = |percent| ExtentId(self.medium.geometry.extents() * u32::from(percent) / 100);
+        self.medium.extents.band = percent.map(middle);
+    }
+
     pub(super) fn adapt_headroom(&mut self) {
         let waiting = self.queues.waiting_count() > 0
             && (self.medium.extents.free_count() <= self.reserve_for(Need::Chunk)
@@ -199,7 +210,7 @@ impl Store {
     }
 
     /// What would be free if there were no garbage.
-    fn spare_bytes(&self) -> u64 {
+    pub(super) fn spare_bytes(&self) -> u64 {
         self.medium.geometry.disk_bytes.saturating_sub(self.used_bytes())
     }
 

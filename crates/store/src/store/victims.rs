@@ -23,8 +23,8 @@ pub struct Victims {
     padded: bool,
     pub padding_budget: PaddingBudget,
     /// There was no victim, after this many checkpoints and released bytes, and whether only padded
-    /// extents were looked at. There is no use in looking again until that changes.
-    none_at: Option<(u64, u64, bool)>,
+    /// extents were looked at, and split ones too. There is no use in looking again until that changes.
+    none_at: Option<(u64, u64, bool, bool)>,
     /// Extents that the disk counts as live although nothing points into them. No scan can help.
     miscounted: BTreeSet<ExtentId>,
     /// Extents whose moves would take more than they free until the index is compacted.
@@ -81,6 +81,11 @@ impl Store {
                 if chunk.is_none() && self.medium.extents[victim].usage.live_bytes > 0 {
                     self.victims.miscounted.insert(victim);
                 }
+                self.medium.extents.unsurveyed.remove(&victim);
+                if self.medium.extents[victim].role == Role::Split {
+                    self.close_split(victim);
+                    self.stats.reclaimed_splits += 1;
+                }
                 self.begin_scan(Purpose::Gc, victim);
                 true
             }
@@ -104,14 +109,19 @@ impl Store {
             && PaddingBudget::is_due(&self.medium.geometry, padded, free, self.watermarks().low)
     }
 
-    fn soon_free_extents(&self) -> u32 {
+    fn takes_split_victims(&self) -> bool {
+        self.victims.forced || self.wants_holes_back()
+    }
+
+    pub(super) fn soon_free_extents(&self) -> u32 {
         self.medium.extents.free_count() + self.medium.extents.resetting
     }
 
     /// Chooses the next victims and starts on their reverse index. Returns whether there are any.
     fn index_victims(&mut self) -> bool {
         let (extents, padded) = (&self.medium.extents, !self.wants_room());
-        let state = (self.stats.checkpoints, extents.released_bytes, padded);
+        let state =
+            (self.stats.checkpoints, extents.released_bytes, padded, self.takes_split_victims());
         let mut victims = if self.victims.none_at == Some(state) {
             Vec::new()
         } else if !padded {
@@ -150,8 +160,9 @@ impl Store {
             policy.score(live, table.clock - extent.usage.born)
         };
         let owes = self.owes_compaction_reserve();
+        let takes_split = self.takes_split_victims();
         let gains_room = |id: &ExtentId| {
-            table[*id].role == Role::Closed
+            (table[*id].role == Role::Closed || (takes_split && table[*id].role == Role::Split))
                 && (1..geometry.packed_bytes().into()).contains(&table[*id].needed_bytes())
                 && !self.victims.miscounted.contains(id)
                 && !(owes && self.victims.unprofitable.contains(id))

@@ -16,6 +16,7 @@ use std::time::Duration;
 use super::audit::Audit;
 use super::extent_scan::Purpose;
 use super::operation::Reply;
+use super::survey::Survey;
 use super::{Loader, Medium, Outcome, Store};
 use crate::entry::Entry;
 use crate::index::{Layers, Load, PinnedLeaves, Stop};
@@ -34,6 +35,8 @@ pub enum Job {
     Observe(Box<dyn Observer>, Reply<()>),
     /// Recounts everything, likewise.
     Audit(Audit),
+    /// Finds the pieces of the extents that were split, likewise.
+    Survey(Survey),
     /// Of extents that were taken into use no earlier than this, by their clock.
     ReverseIndex(Purpose, u64),
     Checkpoint,
@@ -114,6 +117,7 @@ impl Walks {
             match &mut walk.job {
                 Job::Observe(observer, _) => tell(observer, key, old, new, geometry),
                 Job::Audit(audit) => audit.count(key, old, new, geometry),
+                Job::Survey(survey) => survey.count(old, new, geometry),
                 _ => {}
             }
         }
@@ -206,6 +210,9 @@ impl Store {
             Job::Audit(audit) => slice(Layers::All, &mut |key, value| {
                 audit.count(key, None, Entry::decode(value).as_ref(), geometry);
             }),
+            Job::Survey(survey) => slice(Layers::All, &mut |_, value| {
+                survey.count(None, Entry::decode(value).as_ref(), geometry);
+            }),
             Job::ReverseIndex(purpose, born) => {
                 let scanner = match purpose {
                     Purpose::Gc => &mut self.gc.scanner,
@@ -239,6 +246,7 @@ impl Store {
                 self.answer(reply, Ok(()), Dependency::NONE);
             }
             Job::Audit(audit) => self.end_audit(audit),
+            Job::Survey(survey) => self.end_survey(survey),
             Job::ReverseIndex(purpose, _) => self.scanner(purpose).end_indexing(),
             Job::Checkpoint => self.checkpoints.builder().finish(),
             Job::Compaction => self.compactions.get(id).builder.finish(),

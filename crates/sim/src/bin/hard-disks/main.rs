@@ -17,7 +17,7 @@ use cairn_map::{DiskId, NodeId};
 use cairn_sim::cluster::machinery::{Timing, executor};
 use cairn_sim::cluster::{Crash, Layout, Machine, NEVER, World};
 use cairn_sim::{Run, Violation};
-use cairn_store::Geometry;
+use cairn_store::{Geometry, Placement};
 use clap::Parser;
 use futures::future::join;
 use rand::SeedableRng;
@@ -65,6 +65,12 @@ struct Args {
     /// Do not scrub. Otherwise one pass follows another, as it does on a large disk
     #[arg(long)]
     no_scrub: bool,
+    /// Write large bodies to the log, and not to small extents, to measure what those gain
+    #[arg(long)]
+    bodies_in_log: bool,
+    /// Use the lowest free extent, and no band, likewise
+    #[arg(long)]
+    no_band: bool,
     /// Compact each disk's whole index this often, beside the compactions that fall due
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     compact_every_seconds: Option<u64>,
@@ -261,5 +267,9 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
         ..Layout::plain(args.nodes)
     };
     layout.weather.delay = Duration::from_micros(400);
+    if args.bodies_in_log {
+        layout.store.bodies.placement = Placement::Log;
+    }
+    layout.store.band_percent.take_if(|_| args.no_band);
     layout
 }

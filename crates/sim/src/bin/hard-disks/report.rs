@@ -100,6 +100,12 @@ pub fn print_disks(world: &World, disk_bytes: u64, readings: &[Reading]) {
     let free: Vec<_> = readings.iter().map(|it| format!("{:.1}", percent(free(it)))).collect();
     let turnovers = put_bytes / (disk_bytes as f64 - live_bytes);
     println!("  % free over {turnovers:.1} turnovers of the spare room: {}", free.join(" "));
+    println!(
+        "  {:.1}% in split extents, {:.1}% in holes; {:.0} large bodies a disk went to the log",
+        percent(after.mean(|it| u64::from(it.split_extents) * extent_bytes)),
+        percent(after.mean(|it| it.hole_bytes)),
+        gained(|it| it.bodies_sent_to_log),
+    );
 
     // A node that has come back meanwhile has started its counts again, and is left out.
     let throughout = |disk| readings.iter().all(|reading| reading.usages.contains_key(disk));

@@ -1,0 +1,54 @@
+//! The *survey*: one pass over the index after opening, which finds the pieces and holes again.
+//!
+//! The disk says only which extents were split, and even that is a hint: any closed extent could be
+//! split around what the index points at. Until the pass ends they are ordinary closed extents, and
+//! bodies go to others.
+
+use std::collections::BTreeSet;
+
+use super::Store;
+use super::walks::Job;
+use crate::chunk::Chunk;
+use crate::entry::Entry;
+use crate::pieces::{Pieces, row_of};
+use crate::place::ExtentId;
+use crate::{Edge, Geometry};
+
+pub struct Survey {
+    extents: BTreeSet<ExtentId>,
+    small_bytes: u32,
+    found: Pieces,
+}
+
+impl Survey {
+    pub fn count(&mut self, old: Option<&Entry>, new: Option<&Entry>, geometry: &Geometry) {
+        new.iter().flat_map(|new| new.chunks()).for_each(|chunk| self.discover(chunk, geometry));
+        old.iter().flat_map(|old| old.chunks()).for_each(|chunk| self.found.release(chunk.place));
+    }
+
+    fn discover(&mut self, chunk: &Chunk, geometry: &Geometry) {
+        if self.extents.contains(&chunk.place.extent) {
+            self.found.discover(row_of(chunk, self.small_bytes, geometry));
+        }
+    }
+}
+
+impl Store {
+    /// Called once the first checkpoint is durable, so that no rot can take back what recovery found.
+    pub(super) fn begin_survey(&mut self) {
+        let extents = self.medium.extents.unsurveyed.clone();
+        let small_bytes = self.config.bodies.small_extent_bytes;
+        let survey = Survey { extents, small_bytes, found: Pieces::default() };
+        if !self.medium.scheduler.keeps(Edge::SurveyBeforeReuse) {
+            self.end_survey(survey);
+        } else if !survey.extents.is_empty() {
+            self.walks.start(Job::Survey(survey));
+        }
+    }
+
+    pub(super) fn end_survey(&mut self, mut survey: Survey) {
+        let geometry = self.medium.geometry;
+        self.holds.chunks().for_each(|chunk| survey.discover(chunk, &geometry));
+        self.medium.extents.split_surveyed(&mut survey.found, geometry.extent_bytes);
+    }
+}
