@@ -19,7 +19,7 @@ pub use buffer::Buffer;
 pub use faults::Faults;
 pub use hdd::{DiskTime, Hdd, Usage, Work, WritePolicy};
 pub use image::Image;
-pub use io::{Activity, Command, Completion, Device, Io, IoError, IoId, Priority, Sink};
+pub use io::{Activity, Command, Completion, Device, Io, IoError, IoId, Priority, Sink, Traits};
 pub use real::{
     Control, Disk, Interface, OpenError, Options, Profile, SECTOR_BYTES, open, open_read_only,
 };

@@ -106,31 +106,54 @@ pub const SLOW_QUEUE_BYTES: u64 = 1 << 20;
 
 // The elevator of a hard disk.
 
-/// The longest from one commit's turn until the next has written its bytes, in percent of the
-/// latency limit of a put. The rest is for a seek, the flush, and first bytes that cut in, on the
-/// slowest of three disks. Shorter turns cost seeks, which gets pay for.
-pub const TURN_PERCENT: u32 = 40;
-/// A turn may come so many percent later if a large get would otherwise pay for it.
-pub const TURN_DELAY_PERCENT: u32 = 10;
-/// Large writes wait while this much is queued for the next turn, or small puts would be late.
-pub const TURN_BYTES: u64 = 1280 << 10;
-/// A longer run of reads would hold up a first byte for more than three seeks' time.
-pub const RUN_BYTES: u64 = 2700 << 10;
+/// A commit should be over this long after its oldest write came, in percent of the latency limit
+/// of a put. The rest is for the network, and for reads that the drive puts first, on the slowest
+/// of three disks. An earlier deadline costs seeks, which gets pay for.
+pub const COMMIT_PERCENT: u32 = 78;
+/// A busy disk that has nothing else to do for the moment commits after so many percent.
+pub const GATHER_PERCENT: u32 = 40;
+/// A first read is held back if it could make a commit so many percent late.
+pub const LATE_PERCENT: u32 = 12;
+/// A disk commits at once while its other work, but for scrub, takes less than this of its time,
+/// averaged over about so long.
+pub const LIGHT_LOAD_PERCENT: u32 = 25;
+pub const LOAD_WINDOW: Duration = Duration::from_secs(2);
+/// Large writes wait while this much is queued for the next commit, or small puts would be late.
+pub const COMMIT_BYTES: u64 = 1280 << 10;
+/// How many requests the drive gets to sort. With more it seeks less, but a commit waits longer.
+pub const DEPTH: usize = 6;
+/// It gets no more while it has had one for this long.
+pub const PASSED_OVER: Duration = Duration::from_millis(100);
+/// The longest run, which is five windows of an object with their checksums. A longer one would
+/// hold up a first byte for more than half of its limit.
+pub const RUN_BYTES: u64 = 5300 << 10;
+/// The same for reads of which the drive has several at a time.
+pub const FIRST_RUN_BYTES: u64 = 2700 << 10;
+/// So many background reads count as one long run, so that the drive can sort them.
+pub const BACKGROUND_RUNS: usize = 4;
 /// Background writes let background reads pass until there is this much to write in one run.
 pub const GATHER_BYTES: u64 = 4 << 20;
-/// How far down each queue to look for neighbours, which costs processor time.
-pub const LOOKAHEAD: usize = 1024;
-/// Of a long queue of first reads, the drive gets one in so many at once, up to a limit. It sorts
-/// them better than the elevator can, but nothing can then overtake them.
-pub const SORTED_SHARE: usize = 4;
-pub const MOST_SORTED: usize = 16;
-/// For how long each class of request may be passed over. One that has waited so long overtakes
-/// first bytes, so for long runs that has to be rare.
-pub const COMMIT_DEADLINE: Duration = Duration::from_millis(10);
+/// How far down a queue to look for neighbours, which costs processor time.
+pub const LOOKAHEAD: usize = 256;
+/// For how long each class of long run may be passed over. One that has waited so long goes beside
+/// first bytes, so that has to be rare.
+pub const BODY_DEADLINE: Duration = Duration::from_millis(200);
 pub const BACKGROUND_DEADLINE: Duration = Duration::from_millis(250);
 pub const BULK_DEADLINE: Duration = Duration::from_millis(300);
-pub const SCAN_DEADLINE: Duration = Duration::from_millis(600);
-pub const LAZY_DEADLINE: Duration = Duration::from_millis(800);
+pub const GC_DEADLINE: Duration = Duration::from_millis(300);
+pub const SCRUB_DEADLINE: Duration = Duration::from_millis(500);
+pub const LAZY_DEADLINE: Duration = Duration::from_millis(600);
+/// Overdue runs that clients wait for are this far apart, and those of old bodies less, down to this.
+pub const AWAITED_GAP: Duration = Duration::from_millis(120);
+pub const LEAST_BODY_GAP: Duration = Duration::from_millis(60);
+
+// Telling whether a hard disk caches writes.
+
+/// A write of up to so many bytes that is over this soon has hardly waited for the platter.
+pub const SHORT_WRITE_BYTES: u64 = 256 << 10;
+pub const CACHED_WRITE_TIME: Duration = Duration::from_millis(1);
+/// So many such writes in a row, or so many slower ones, settle it.
+pub const CACHE_EVIDENCE: i32 = 4;
 
 // Telling a hard disk from flash.
 
@@ -152,9 +175,9 @@ pub const QUIET_TICKS: u8 = 30;
 const _: () = {
     assert!(LEAST_RUNS < MOST_RUNS, "writers would wait for a compaction that is not due");
     assert!(PADDED_MOVES_PER_PUT > 1, "padding would pile up faster than it is collected");
-    assert!(TURN_PERCENT + TURN_DELAY_PERCENT < 100);
-    assert!(READ_BYTES as u64 <= RUN_BYTES && FLASH_GAP_BYTES < GAP_BYTES);
-    assert!(UPLOAD_BUFFER_BYTES as u64 <= TURN_BYTES && SLOW_QUEUE_BYTES < FLASH_QUEUE_BYTES);
-    assert!(SCAN_DEADLINE.as_millis() < LAZY_DEADLINE.as_millis(), "writes could not gather");
+    assert!(GATHER_PERCENT < COMMIT_PERCENT && COMMIT_PERCENT + LATE_PERCENT < 100);
+    assert!(READ_BYTES as u64 <= FIRST_RUN_BYTES && FLASH_GAP_BYTES < GAP_BYTES);
+    assert!(UPLOAD_BUFFER_BYTES as u64 <= COMMIT_BYTES && SLOW_QUEUE_BYTES < FLASH_QUEUE_BYTES);
+    assert!(GC_DEADLINE.as_millis() < LAZY_DEADLINE.as_millis(), "writes could not gather");
     assert!(*COUNTS.start() < 0 && COUNT_TO_BEGIN <= *COUNTS.end());
 };

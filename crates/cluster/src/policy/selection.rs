@@ -1,11 +1,12 @@
 //! Replica selection: reading from the first disk that is idle, or else from the shortest queue.
 //!
 //! A read names the longest wait that it will accept. A replica whose disk would take longer
-//! quotes its wait instead of reading, and the reader chooses again with that knowledge.
+//! quotes its wait instead of reading, and the reader chooses again with that knowledge. The quote
+//! includes the seek, so of three heads the nearest tends to get the read.
 
 use std::time::Duration;
 
-use super::tuning::{NEGLIGIBLE_WAIT, WORTH_CACHING};
+use super::tuning::{NEGLIGIBLE_WAIT, SEEK_WEIGHT, WORTH_CACHING};
 
 /// How good a source a replica is likely to be, best first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +54,11 @@ pub fn choose<T: Copy>(
     let &(_, best) = sources.first()?;
     let expected = quote(best).or(max_wait).filter(|&wait| wait > NEGLIGIBLE_WAIT);
     Some((best, Terms { max_wait, hedge_later_by: expected.unwrap_or_default() * 2 }))
+}
+
+/// What a replica quotes, if its disk has so much `queued` and its head is a `seek` from the object.
+pub fn quote(queued: Duration, seek: Duration) -> Duration {
+    queued + seek * SEEK_WEIGHT
 }
 
 /// Whether a replica whose cache would keep what it reads should do so despite its queue. What is

@@ -25,7 +25,9 @@ async fn hard_disks(cache_bytes: u64) -> Stage {
 /// The disks that a get of "k" read from, if the `busy` ones had reads of their own.
 async fn sources(stage: &Stage, busy: &[u32]) -> Vec<u32> {
     stage.calls("").await;
-    let reads = join_all(busy.iter().map(|&disk| stage.read_from(disk, "k")));
+    // Two reads of the same bytes would share one request, and of adjacent ones a seek.
+    let name = |nth: usize| if busy[..nth].contains(&busy[nth]) { "other" } else { "k" };
+    let reads = join_all((0..busy.len()).map(|nth| stage.read_from(busy[nth], name(nth))));
     assert_eq!(join(reads, stage.get("k")).await.1, Ok(body(1, 100)));
     let calls = stage.calls("Open").await.into_iter();
     calls.filter(|&(_, bytes)| bytes > 0).map(|(disk, _)| disk).collect()
@@ -34,6 +36,9 @@ async fn sources(stage: &Stage, busy: &[u32]) -> Vec<u32> {
 #[tokio::test(start_paused = true)]
 async fn a_get_reads_from_whichever_disk_is_free_or_soonest_will_be() {
     let stage = hard_disks(0).await;
+    for name in ["between", "other"] {
+        stage.put(name, &body(2, 100)).await.unwrap();
+    }
     // Until their usual speed is known, every read is hedged.
     for _ in 0..20 {
         for busy in [[1, 2], [1, 3], [2, 3]] {

@@ -1,12 +1,12 @@
 //! Whether a write of whole sectors leaves its neighbours alone, as the store relies on.
 
-use std::fs::{self, File};
-use std::os::unix::fs::{FileTypeExt, MetadataExt};
-use std::path::Path;
+use std::fs::File;
+use std::os::unix::fs::FileTypeExt;
 
-use rustix::fs::{fstatvfs, ioctl_blkpbszget, ioctl_blksszget, major, minor};
+use rustix::fs::{fstatvfs, ioctl_blkpbszget, ioctl_blksszget};
 
 use super::SECTOR_BYTES;
+use super::sysfs::Sysfs;
 
 /// What the kernel says of a device, or of the one that a file is on. What it does not say is 0.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -23,9 +23,7 @@ impl Sectors {
     pub fn of(file: &File) -> Self {
         let Ok(metadata) = file.metadata() else { return Self::default() };
         let is_device = metadata.file_type().is_block_device();
-        let device = if is_device { metadata.rdev() } else { metadata.dev() };
-        let folder = format!("/sys/dev/block/{}:{}", major(device), minor(device));
-        let sectors = Self::in_sysfs(folder.as_ref());
+        let sectors = Self::in_sysfs(&Sysfs::of(&metadata));
         if !is_device {
             return Self { block_bytes: fstatvfs(file).map_or(0, |it| it.f_frsize), ..sectors };
         }
@@ -35,17 +33,15 @@ impl Sectors {
         Self { logical_bytes, physical_bytes, ..sectors }
     }
 
-    fn in_sysfs(folder: &Path) -> Self {
-        let read =
-            |name: &str| fs::read_to_string(folder.join(name)).ok()?.trim().parse::<i64>().ok();
-        // A partition has the queue of its drive.
-        let queue = if folder.join("partition").exists() { "../queue" } else { "queue" };
-        let size = |name| read(&format!("{queue}/{name}_block_size")).map_or(0, i64::unsigned_abs);
+    fn in_sysfs(sysfs: &Sysfs) -> Self {
+        let number = |text: Option<String>| text?.parse::<i64>().ok();
+        let size =
+            |name| number(sysfs.queue(&format!("{name}_block_size"))).map_or(0, i64::unsigned_abs);
         Self {
             logical_bytes: size("logical"),
             physical_bytes: size("physical"),
             // It is -1 for a volume whose parts disagree.
-            is_misaligned: read("alignment_offset").is_some_and(|it| it != 0),
+            is_misaligned: number(sysfs.read("alignment_offset")).is_some_and(|it| it != 0),
             block_bytes: 0,
         }
     }
@@ -84,6 +80,8 @@ impl Sectors {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]
@@ -126,8 +124,8 @@ mod tests {
         }
         std::os::unix::fs::symlink("sda/sda1", at("8:1")).unwrap();
         let drive = Sectors { logical_bytes: 512, physical_bytes: 4096, ..Sectors::default() };
-        assert_eq!(Sectors::in_sysfs(&at("sda")), drive);
-        assert_eq!(Sectors::in_sysfs(&at("8:1")), Sectors { is_misaligned: true, ..drive });
-        assert_eq!(Sectors::in_sysfs(&at("0:52")), Sectors::default());
+        assert_eq!(Sectors::in_sysfs(&Sysfs(at("sda"))), drive);
+        assert_eq!(Sectors::in_sysfs(&Sysfs(at("8:1"))), Sectors { is_misaligned: true, ..drive });
+        assert_eq!(Sectors::in_sysfs(&Sysfs(at("0:52"))), Sectors::default());
     }
 }

@@ -179,10 +179,11 @@ impl Log {
     /// the disk is ready to write it.
     pub fn commit<R>(&mut self, medium: &mut Medium<R>) {
         let Some(open) = &self.open else { return };
-        if medium.scheduler.is_wanted(open.dependency)
-            && medium.scheduler.is_durable(self.committing)
-            && medium.scheduler.may_commit()
-        {
+        if !medium.scheduler.is_wanted(open.dependency) {
+            return;
+        }
+        medium.scheduler.await_batch(open.chunk_bytes.into());
+        if medium.scheduler.is_durable(self.committing) && medium.scheduler.may_commit() {
             self.committing = open.dependency;
             self.submit(medium, Ending::Batch);
         }

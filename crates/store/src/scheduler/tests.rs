@@ -7,7 +7,9 @@ struct Bench {
 
 impl Bench {
     fn new() -> Self {
-        Self { scheduler: Scheduler::new(&Config { window_bytes: 1000, ..Config::default() }) }
+        Self {
+            scheduler: Scheduler::new(&Config { window_bytes: 1000, ..Config::default() }, 1 << 30),
+        }
     }
 
     fn write(&mut self, bytes: usize, priority: Priority, after: Dependency) -> Dependency {
@@ -163,10 +165,10 @@ fn joining_with_what_is_durable_adds_nothing_and_wanting_visits_each_node_once()
 
 #[test]
 fn only_the_edge_that_is_omitted_is_left_out() {
-    let mut scheduler = Scheduler::<(), ()>::new(&Config {
-        omit: Some(Edge::RunBeforeSuperblock),
-        ..Config::default()
-    });
+    let mut scheduler = Scheduler::<(), ()>::new(
+        &Config { omit: Some(Edge::RunBeforeSuperblock), ..Config::default() },
+        1 << 30,
+    );
     let promise = scheduler.promise();
     assert_eq!(scheduler.edge(Edge::RunBeforeSuperblock, promise), Dependency::NONE);
     assert_eq!(scheduler.edge(Edge::LogBeforeSuperblock, promise), promise);

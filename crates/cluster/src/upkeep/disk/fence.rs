@@ -48,6 +48,10 @@ impl Device for Fenced {
         self.device.now()
     }
 
+    fn traits(&self) -> cairn_disk::Traits {
+        self.device.traits()
+    }
+
     fn is_in_place(&self) -> bool {
         self.device.is_in_place()
     }
