@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 
 use cairn_map::Rule;
 use cairn_sim::cluster::{
-    Excuse, simulate, simulate_fork, simulate_restore, simulate_restore_without, simulate_swarm,
-    simulate_swarm_without, simulate_upgrade, simulate_without,
+    Excuse, FRESH_SEEDS, simulate, simulate_fork, simulate_restore, simulate_restore_without,
+    simulate_swarm, simulate_swarm_without, simulate_upgrade, simulate_without,
 };
 use cairn_sim::{Campaign, Counters, Run, Simulation};
 
@@ -157,6 +157,11 @@ fn random_upgrades_keep_every_promise() {
     for path in ["acknowledged raises", "raises that came too early", "too old"] {
         assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
     }
+}
+
+#[test]
+fn random_runs_keep_every_promise_with_bodies_in_small_extents() {
+    Campaign::new(FRESH_SEEDS.start, 100).run(simulate).expect_no_violation();
 }
 
 #[test]
