@@ -31,8 +31,10 @@ pub const HEADROOM_SHARE: u32 = 8;
 /// loses one part in so many for each extent that the log fills.
 pub const HEADROOM_WAIT_SHARE: u32 = 4;
 pub const HEADROOM_DECAY: u64 = 128;
-/// A small hard disk keeps up to this much free, which is about a minute of peak load.
+/// A small hard disk keeps up to this much free, which is about a minute of peak load, but no more
+/// than this share of its spare extents.
 pub const BURST_BYTES: u64 = 1 << 30;
+pub const BURST_SHARE: u32 = 6;
 /// Large writes leave so many extents to small puts, which are most requests and few of the bytes.
 pub const THROTTLED_EXTENTS: u32 = 2;
 /// Clients fill so many extents for each that is saved for a waiting compaction. With fewer they

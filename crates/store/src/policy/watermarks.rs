@@ -1,7 +1,7 @@
 //! The rule for free space: marks on the count of free extents, as a kernel has for free pages.
 
 use crate::Geometry;
-use crate::tuning::{BURST_BYTES, HEADROOM_SHARE, THROTTLED_EXTENTS, WATERMARK_SHARE};
+use crate::tuning::{BURST_BYTES, BURST_SHARE, HEADROOM_SHARE, THROTTLED_EXTENTS, WATERMARK_SHARE};
 
 /// Counts of free extents at which the store changes what it does.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -24,12 +24,14 @@ impl Watermarks {
     }
 
     /// For a hard disk whose `spare` extents would be free if it had no garbage. At peak load it is
-    /// written faster than it can collect, so it keeps far ahead.
+    /// written faster than it can collect, so it keeps ahead. But most of the spare room is left to
+    /// garbage, or every victim would be nearly full.
     pub(crate) fn for_hard_disk(geometry: &Geometry, min: u32, spare: u32) -> Self {
         let low = min + Self::step(geometry).max(2);
         let burst = (BURST_BYTES / u64::from(geometry.extent_bytes)) as u32;
-        let high = (low + spare / HEADROOM_SHARE).max((low + burst).min(spare * 3 / 4));
-        Self { min, throttle: low + THROTTLED_EXTENTS + 1, low, high }
+        let (throttle, usable) = (low + THROTTLED_EXTENTS + 1, spare.saturating_sub(low));
+        let headroom = burst.clamp(usable / HEADROOM_SHARE, usable / BURST_SHARE);
+        Self { min, throttle, low, high: throttle + headroom }
     }
 
     /// From `min` to `low` on a large disk.
@@ -55,7 +57,16 @@ mod tests {
         let high = |disk_bytes, spare| {
             Watermarks::for_hard_disk(&Geometry::new(disk_bytes, None), 6, spare).high
         };
-        assert_eq!([high(5 << 30, 200), high(5 << 30, 1_000)], [150, 10 + 256]);
-        assert_eq!(high(16_000_000_000_000, 16_000), 471 + 2_000);
+        assert_eq!([high(8 << 30, 190), high(8 << 30, 1_000)], [12 + 30, 12 + 128]);
+        assert_eq!(high(16_000_000_000_000, 16_471), 474 + 2_000);
+    }
+
+    #[test]
+    fn a_hard_disk_of_any_size_that_is_85_percent_full_leaves_most_spare_room_to_garbage() {
+        for geometry in (28..=44).map(|power| Geometry::new(1 << power, None)) {
+            let spare = geometry.extents() * 15 / 100;
+            let marks = Watermarks::for_hard_disk(&geometry, 6, spare);
+            assert!(marks.throttle < marks.high && marks.high < spare / 2, "{marks:?} of {spare}");
+        }
     }
 }

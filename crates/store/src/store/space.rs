@@ -180,8 +180,10 @@ impl Store {
     pub(super) fn watermarks(&self) -> Watermarks {
         let (geometry, min) = (&self.medium.geometry, self.reserve_for(Need::Chunk));
         let extents_of = |bytes| (bytes / u64::from(geometry.extent_bytes)) as u32;
+        // Holes are left to later bodies, so collecting does not free them.
+        let spare_bytes = self.spare_bytes().saturating_sub(self.medium.extents.pieces.hole_bytes);
         let marks = match self.seeks() {
-            true => Watermarks::for_hard_disk(geometry, min, extents_of(self.spare_bytes())),
+            true => Watermarks::for_hard_disk(geometry, min, extents_of(spare_bytes)),
             false => Watermarks::for_flash(geometry, min, extents_of(self.headroom.bytes)),
         };
         let unsaved = self.compaction_reserve.unsaved(self.compaction_demand());
