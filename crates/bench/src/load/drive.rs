@@ -27,6 +27,8 @@ const FILL_ATTEMPTS: u32 = 8;
 pub struct Driver {
     pub run: Arc<Run>,
     pub seed: u64,
+    /// How many runs this one resumes. Each makes other choices.
+    pub earlier_runs: u64,
     pub threads: usize,
     /// Clients in a closed loop, and so also when filling and emptying.
     pub clients: usize,
@@ -54,8 +56,14 @@ impl Driver {
     /// Deletes all that the run stored. The keys that could not be deleted are left in `strays`.
     pub fn empty(&self, progress: &ProgressBar) -> Result<()> {
         let Run { population, strays, .. } = &*self.run;
-        let mut keys = std::mem::take(&mut *strays.lock());
-        keys.extend((0..population.len()).map(|rank| population.key_at(rank)));
+        strays.lock().extend((0..population.len()).map(|rank| population.key_at(rank)));
+        self.delete_strays(progress)
+    }
+
+    /// The same for only the keys outside the population.
+    pub fn delete_strays(&self, progress: &ProgressBar) -> Result<()> {
+        let strays = &self.run.strays;
+        let keys = std::mem::take(&mut *strays.lock());
         progress.set_length(keys.len() as u64);
         let next = AtomicUsize::new(0);
         let result = self.on_every_client(1, None, async |worker, client| {
@@ -141,7 +149,8 @@ impl Driver {
         work: impl AsyncFn(usize, Rc<Worker>) -> Result<()> + Sync,
     ) -> Result<()> {
         let on_thread = |thread: usize| {
-            let seed = scramble(self.seed) ^ scramble(phase << 32 | thread as u64);
+            let seed = scramble(self.seed)
+                ^ scramble(self.earlier_runs << 40 | phase << 32 | thread as u64);
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let tasks = LocalSet::new();
             tasks

@@ -2,10 +2,12 @@
 
 mod alarm;
 mod cpu;
+mod deck;
 mod drive;
 mod measure;
 mod population;
 mod report;
+mod saved;
 mod worker;
 pub mod workload;
 
@@ -28,6 +30,7 @@ use drive::Driver;
 use measure::{Measurements, Window};
 use population::Population;
 use report::{Pace, Report, Setting};
+use saved::Saved;
 use worker::Run;
 use workload::Workload;
 
@@ -87,6 +90,15 @@ pub struct BenchArgs {
     /// Do not put the objects, or the first N: a run with the same --seed left them, and deleted none
     #[arg(long, value_name = "N", requires = "seed", conflicts_with = "history")]
     filled: Option<Option<u32>>,
+    // This and `--steady-bytes` let several runs measure one aged store at one fill. They are off
+    // by default, so that a run needs nothing and leaves nothing. Give them for small, full disks.
+    // See `journal/measuring-full-disks.md`.
+    /// Go on with the objects that this file lists, if it exists; keep them, and list them there
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["filled", "history", "seed"])]
+    resume: Option<PathBuf>,
+    /// Give new objects the sizes of dead ones, shuffled, so that the bytes stored stay the same
+    #[arg(long)]
+    steady_bytes: bool,
     /// The number of disks in the store, if no cluster.json says so
     #[arg(long)]
     disks: Option<NonZeroUsize>,
@@ -144,10 +156,16 @@ pub fn bench(args: BenchArgs) -> Result<ExitCode> {
 
 fn run(args: &BenchArgs) -> Result<Report> {
     ensure!(args.duration.as_secs() > 0, "--duration must be at least 1s");
-    let driver = prepare(args)?;
+    let saved = args.resume.as_deref().map(Saved::load).transpose()?.flatten();
+    let seed = args.seed.unwrap_or_else(rand::random);
+    let saved = saved.unwrap_or(Saved { seed, ..Saved::default() });
+    let stored = saved.objects.len() as u64;
+    let driver = prepare(args, saved)?;
+    args.resume.as_deref().map(Saved::void).transpose()?;
+    driver.delete_strays(&ProgressBar::hidden())?;
     let run = &driver.run;
     let objects = args.workload.objects;
-    let filled = args.filled.map_or(0, |first| first.map_or(objects, u64::from));
+    let filled = args.filled.map_or(stored, |first| first.map_or(objects, u64::from));
     if filled < objects {
         driver.fill(filled as usize, &progress_bar("filling", objects - filled))?;
     }
@@ -168,7 +186,10 @@ fn run(args: &BenchArgs) -> Result<Report> {
     });
     loaded?;
 
-    if !args.keep {
+    if let Some(path) = &args.resume {
+        driver.delete_strays(&ProgressBar::hidden())?;
+        Saved::after(&driver).save(path)?;
+    } else if !args.keep {
         driver.empty(&progress_bar("emptying", 0))?;
         if let left @ 1.. = run.strays.lock().len() {
             eprintln!("Up to {left} objects are left under {}.", run.setup.namespace.prefix());
@@ -193,8 +214,10 @@ fn run(args: &BenchArgs) -> Result<Report> {
     Ok(Report { setting, server_core_seconds, load_core_seconds, measurements })
 }
 
-fn prepare(args: &BenchArgs) -> Result<Driver> {
-    let seed = args.seed.unwrap_or_else(rand::random);
+fn prepare(args: &BenchArgs, saved: Saved) -> Result<Driver> {
+    let Saved { seed, runs, mut objects, last_key, mut strays, deck } = saved;
+    let wanted = objects.len().min(args.workload.objects as usize);
+    strays.extend(objects.drain(wanted..).map(|object| object.key));
     let setup = Arc::new(Setup {
         target: args.target.resolve()?,
         namespace: Namespace::new("cairn-bench", seed),
@@ -208,14 +231,15 @@ fn prepare(args: &BenchArgs) -> Result<Driver> {
     let run = Arc::new(Run {
         setup,
         sampler: args.workload.sampler(),
-        population: Population::new(args.workload.objects),
+        population: Population::resume(objects, last_key, args.workload.objects),
+        deck: args.steady_bytes.then_some(Mutex::new(deck)),
         measurements: Mutex::new(Measurements::new(args.duration.as_secs())),
-        strays: Mutex::default(),
+        strays: Mutex::new(strays),
         clock: Clock::start(),
         recorder: args.history.as_deref().map(Recorder::create).transpose()?,
     });
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
-    Ok(Driver { run, seed, threads, clients: args.clients.get() })
+    Ok(Driver { run, seed, earlier_runs: runs, threads, clients: args.clients.get() })
 }
 
 /// Waits until the warm-up is due, and returns the time to measure.

@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::client::Seen;
 
@@ -16,9 +17,11 @@ pub struct Population {
 }
 
 /// One key. Its puts are numbered as they begin: from 1, or from 0 if it displaced another.
-#[derive(Clone, Default)]
-struct Object {
-    key: u64,
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Object {
+    pub key: u64,
+    /// Of the put that was acknowledged last.
+    size_bytes: Option<u64>,
     newest: u32,
     /// Puts before this one had ended when a put that is now acknowledged began.
     floor: u32,
@@ -50,10 +53,21 @@ impl Read {
 }
 
 impl Population {
-    /// Every rank has the same key in every run, and must be written before it is read.
-    pub fn new(objects: u64) -> Self {
-        let ranks = (1..=objects).map(|key| Mutex::new(Object { key, ..Object::default() }));
-        Self { ranks: ranks.collect(), next_key: AtomicU64::new(objects + 1) }
+    #[cfg(test)]
+    fn new(objects: u64) -> Self {
+        Self::resume(Vec::new(), 0, objects)
+    }
+
+    /// Begins with the `stored` objects, and gives the other ranks keys after `last_key`.
+    pub fn resume(stored: Vec<Object>, last_key: u64, objects: u64) -> Self {
+        let next_key = last_key + 1 + objects - stored.len() as u64;
+        let added = (last_key + 1..next_key).map(|key| Object { key, ..Object::default() });
+        let ranks = stored.into_iter().chain(added).map(Mutex::new).collect();
+        Self { ranks, next_key: AtomicU64::new(next_key) }
+    }
+
+    pub fn objects(&self) -> Vec<Object> {
+        self.ranks.iter().map(|object| object.lock().clone()).collect()
     }
 
     pub fn len(&self) -> usize {
@@ -68,14 +82,21 @@ impl Population {
         self.next_key.fetch_add(1, Relaxed)
     }
 
-    /// Gives `rank` to a newly stored key, and returns the key that is now to be deleted. That is
-    /// the new one if the old is being overwritten, since the overwrite might outlive a delete.
-    pub fn displace(&self, rank: usize, key: u64) -> u64 {
+    /// Gives `rank` to a newly stored key, and returns the key that is now to be deleted, with its
+    /// size. That is the new one if the old is being overwritten, since the overwrite might outlive
+    /// a delete.
+    pub fn displace(&self, rank: usize, key: u64, size_bytes: u64) -> (u64, Option<u64>) {
+        let mut other = Object { key, size_bytes: Some(size_bytes), ..Object::default() };
         let mut object = self.ranks[rank].lock();
-        if object.puts_in_flight > 0 {
-            return key;
+        if object.puts_in_flight == 0 {
+            std::mem::swap(&mut *object, &mut other);
         }
-        std::mem::replace(&mut *object, Object { key, ..Object::default() }).key
+        (other.key, other.size_bytes)
+    }
+
+    /// Notes the size of an overwrite, and returns that of what it replaced.
+    pub fn resize(&self, rank: usize, size_bytes: u64) -> Option<u64> {
+        self.ranks[rank].lock().size_bytes.replace(size_bytes)
     }
 
     pub fn begin_overwrite(&self, rank: usize) -> Overwrite {
@@ -167,7 +188,7 @@ mod tests {
         let population = Population::new(1);
         let read = population.begin_read(0);
         assert!(population.end_read(&read, &Seen::Absent).is_err());
-        assert_eq!(population.displace(0, population.new_key()), read.key());
+        assert_eq!(population.displace(0, population.new_key(), 16).0, read.key());
         assert!(population.end_read(&read, &Seen::Absent).is_ok());
     }
 }

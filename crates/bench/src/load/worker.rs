@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::deck::Deck;
 use super::measure::{Kind, Measurements, Sample, Success, Window};
 use super::population::Population;
 use super::workload::{Choice, Sampler};
@@ -24,6 +25,7 @@ pub struct Run {
     pub setup: Arc<Setup>,
     pub sampler: Sampler,
     pub population: Population,
+    pub deck: Option<Mutex<Deck>>,
     pub measurements: Mutex<Measurements>,
     /// Keys outside the population that may hold an object.
     pub strays: Mutex<Vec<u64>>,
@@ -106,6 +108,9 @@ impl Worker {
     pub async fn overwrite(&self, client: &mut Client, rank: usize) -> Result<Success, Failure> {
         let put = self.run.population.begin_overwrite(rank);
         let result = self.put(client, put.key, put.generation).await;
+        if let Ok(success) = &result {
+            self.reuse_size(self.run.population.resize(rank, success.size_bytes));
+        }
         self.run.population.end_overwrite(put, result.is_ok());
         result
     }
@@ -119,8 +124,24 @@ impl Worker {
         }
         let success = result?;
         let rank = self.run.sampler.displaced_rank(&mut *self.random.borrow_mut());
-        self.displaced.borrow_mut().push(self.run.population.displace(rank, key));
+        let (displaced, size_bytes) = self.run.population.displace(rank, key, success.size_bytes);
+        self.displaced.borrow_mut().push(displaced);
+        self.reuse_size(size_bytes);
         Ok(success)
+    }
+
+    fn next_size(&self) -> u64 {
+        let (Run { sampler, deck, .. }, random) = (&*self.run, &mut *self.random.borrow_mut());
+        match deck {
+            Some(deck) => deck.lock().draw(random, |random| sampler.size_bytes(random)),
+            None => sampler.size_bytes(random),
+        }
+    }
+
+    fn reuse_size(&self, size_bytes: Option<u64>) {
+        if let (Some(deck), Some(size_bytes)) = (&self.run.deck, size_bytes) {
+            deck.lock().put_back(size_bytes);
+        }
     }
 
     async fn put(
@@ -129,10 +150,11 @@ impl Worker {
         key: u64,
         generation: u32,
     ) -> Result<Success, Failure> {
-        let size_bytes = self.run.sampler.size_bytes(&mut *self.random.borrow_mut());
+        let size_bytes = self.next_size();
         let (value, start) = (Value { generation, size_bytes }, Instant::now());
         let result = client.put(key, value, self.run.sampler.upload_for(size_bytes)).await;
         self.record(client, key, start, Action::Put(value.id(), outcome(&result)));
+        self.reuse_size(result.is_err().then_some(size_bytes));
         result.map(|()| Success { size_bytes, first_byte: None })
     }
 

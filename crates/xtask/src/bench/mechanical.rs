@@ -1,13 +1,14 @@
 //! The main job through S3 at a chosen fill and rate: on platter, or on the `hdd` profile.
 
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use cairn_store::Geometry;
 
 use super::Verdict;
-use super::hard_disks::{self, MEAN_OBJECT_BYTES, PEAK, sum};
+use super::ageing::Stock;
+use super::hard_disks::{self, PEAK, sum};
 use super::platter::Platters;
 use super::rig::{Cluster, Rig};
 use super::ssd::COPIES;
@@ -19,12 +20,12 @@ const SECONDS_A_YEAR: f64 = 365.0 * 24.0 * 3600.0;
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "For platter and hdd-model")]
 pub struct Setting {
-    /// Operations a second a disk.
-    #[arg(long, default_value_t = PEAK)]
-    rate: usize,
-    /// How much of the disks is live.
+    /// Operations a second a disk. Several, with commas, run in turn on one cluster.
+    #[arg(long, value_delimiter = ',', default_values_t = [PEAK])]
+    rate: Vec<usize>,
+    /// How much of the disks is live, as they report it.
     #[arg(long, value_name = "PERCENT", default_value_t = 85, value_parser = clap::value_parser!(u8).range(1..100))]
-    full: u8,
+    pub full: u8,
     // Off by default, as full disks do worse with it: simulated scale models kept the latency
     // limits at 35 operations a second with it, and at 70 without. Turn it on to measure drives
     // that are run so. See `journal/a-drives-mechanics.md`.
@@ -32,12 +33,12 @@ pub struct Setting {
     #[arg(long, default_value = "off", value_parser = ["on", "off"])]
     write_cache: String,
     #[arg(long, default_value_t = 3)]
-    nodes: usize,
+    pub nodes: usize,
     /// Of each node.
-    #[arg(long, default_value_t = 2)]
+    #[arg(long, default_value_t = 1)]
     disks: usize,
     /// The disks are kept in `--aged-dir`.
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = 8)]
     disk_gib: u64,
     // Off by default, for the room that it takes. Turn it on to measure full disks: in simulation
     // such models kept the latency limits at 70 operations a second, and disks of 4 GiB at 50. See
@@ -45,10 +46,13 @@ pub struct Setting {
     /// Use scale models of 16 TB disks, which take 18 GiB each.
     #[arg(long, conflicts_with = "disk_gib")]
     like_16tb: bool,
-    /// First replace objects for this long, with no timing.
+    /// First write over the spare room at least so many times, with no timing.
+    #[arg(long, default_value_t = 4.0)]
+    age_turnovers: f64,
+    /// How long each rate runs before it is measured.
     #[arg(long, default_value_t = 30)]
-    age_seconds: u64,
-    /// How long to measure, after 20 s of warming up.
+    settle_seconds: u64,
+    /// How long to measure each rate.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     // Off by default, as a large disk is nearly always being scrubbed. Turn it on to see what that
@@ -57,6 +61,12 @@ pub struct Setting {
     /// Do not scrub meanwhile.
     #[arg(long)]
     no_scrub: bool,
+    /// MiB a second. Left alone, Cairn scrubs a small disk at 8, and a full one of 16 TB at 25.
+    #[arg(long, default_value_t = 8, conflicts_with = "no_scrub")]
+    scrub_mib: u32,
+    /// Other sizes than those of `archive`, such as 200KB..450KB.
+    #[arg(long)]
+    sizes: Option<String>,
     /// More for `cairn bench`, such as "--popularity uniform" or "--lifetimes skewed".
     #[arg(long, value_name = "OPTIONS", default_value = "", allow_hyphen_values = true)]
     load_options: String,
@@ -72,21 +82,27 @@ pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
     )?;
     let by_node: Vec<_> = platters.devices.chunks(setting.disks).collect();
     let cluster = rig.cluster_in_memory(&setting.dev_options(), &by_node)?;
-    let mut verdicts = setting.age(&cluster)?;
+    let mut stock = Stock::fill(setting, &cluster)?;
+    let mut verdicts = stock.age(&cluster, setting.age_turnovers)?;
     platters.start_timing()?;
-    verdicts.extend(setting.measure(&cluster, |period| watch(&platters, period))?);
+    for &rate in &setting.rate {
+        verdicts.extend(setting.measure(&cluster, &stock, rate, |time| watch(&platters, time))?);
+    }
     Ok(verdicts)
 }
 
 pub fn on_the_model(rig: &Rig) -> Result<Vec<Verdict>> {
     let setting = &rig.setting;
     let mut cluster = rig.cluster_in_memory(&setting.dev_options(), &[])?;
-    let mut verdicts = setting.age(&cluster)?;
+    let mut stock = Stock::fill(setting, &cluster)?;
+    let mut verdicts = stock.age(&cluster, setting.age_turnovers)?;
     let profile = if setting.write_cache == "on" { "hdd" } else { "hdd-write-through" };
     cluster.reopen(&format!("--disk-profile {profile}"))?;
     let shape = (setting.nodes, setting.disks);
     let watch = |period| Ok(vec![hard_disks::watch(&cluster, shape, period)?]);
-    verdicts.extend(setting.measure(&cluster, watch)?);
+    for &rate in &setting.rate {
+        verdicts.extend(setting.measure(&cluster, &stock, rate, watch)?);
+    }
     Ok(verdicts)
 }
 
@@ -104,9 +120,15 @@ fn watch(platters: &Platters, period: Duration) -> Result<Vec<Verdict>> {
             "ms of a disk's second, as seek+rotation+transfer",
             format!("{:.0}+{:.0}+{:.0}", 1e3 * seek, 1e3 * rotation, 1e3 * transfer),
         ),
+        Verdict::figure("MB/s read+written", format!("{:.0}+{:.0}", read / 1e6, written / 1e6)),
         Verdict::at_most("TB a year", (read + written) * SECONDS_A_YEAR / 1e12, 550.0),
-        Verdict::figure("answers a second that a busy machine made late", format!("{late:.1}")),
+        Verdict::figure("answers a second that a busy machine made late", format!("{late:.2}")),
     ])
+}
+
+/// Percentages, in the order in which they were seen.
+pub fn series(percents: &[f64]) -> String {
+    percents.iter().map(|it| format!("{it:.1}")).collect::<Vec<_>>().join(" ")
 }
 
 impl Setting {
@@ -133,8 +155,18 @@ impl Setting {
     }
 
     /// How many times the room that is not live has been written over, once clients have put `mb`.
-    fn turnovers(&self, mb: f64) -> String {
-        format!("{:.2}", COPIES * mb * 1e6 / self.bytes(100 - self.full))
+    pub fn turnovers(&self, mb: f64) -> f64 {
+        COPIES * mb * 1e6 / self.bytes(100 - self.full)
+    }
+
+    pub fn percent_live(&self, metrics: &str) -> f64 {
+        sum(metrics, "disk_live_bytes", "") / self.bytes(1)
+    }
+
+    /// In free extents, and in the holes of split ones.
+    pub fn percent_free(&self, metrics: &str) -> f64 {
+        let whole = sum(metrics, "disk_free_extents", "") * f64::from(self.geometry().extent_bytes);
+        (whole + sum(metrics, "disk_hole_bytes", "")) / self.bytes(1)
     }
 
     fn dev_options(&self) -> String {
@@ -148,51 +180,30 @@ impl Setting {
             options += &format!(" --extent-size {extent_bytes}");
         }
         // One pass follows another, as on a disk that is too large to finish one in a week.
-        options
-            + if self.no_scrub {
-                ""
-            } else {
-                " --set cluster.scrub_every=1s --set cluster.scrub_rate=8MiB"
-            }
-    }
-
-    /// With the same seed, each load finds what the one before has left.
-    fn objects(&self) -> String {
-        let objects = (self.bytes(self.full) / COPIES) as usize / MEAN_OBJECT_BYTES;
-        format!("--workload archive --objects {objects} --seed 1")
-    }
-
-    /// Fills the disks, replaces objects at random, and waits for any disk that fell behind.
-    fn age(&self, cluster: &Cluster) -> Result<Vec<Verdict>> {
-        let (mix, seconds) = match self.age_seconds {
-            0 => ("1,0,0", 1),
-            seconds => ("0,0,1", seconds),
-        };
-        let churn = cluster.measure(&format!(
-            "{} --mix {mix} --popularity uniform --warmup 0s --duration {seconds}s",
-            self.objects()
-        ))?;
-        let deadline = Instant::now() + Duration::from_secs(120);
-        while !cluster.is_whole(0)? {
-            ensure!(
-                Instant::now() < deadline,
-                "not whole after ageing; a small disk may have filled up"
-            );
-            sleep(Duration::from_millis(200));
+        if !self.no_scrub {
+            let rate = self.scrub_mib;
+            options += &format!(" --set cluster.scrub_every=1s --set cluster.scrub_rate={rate}MiB");
         }
-        let mb = churn.figure("/megabytes_written_per_second") * seconds as f64;
-        Ok(vec![Verdict::figure("turnovers of the spare room beforehand", self.turnovers(mb))])
+        options
+    }
+
+    /// For `cairn bench`.
+    pub fn workload(&self) -> String {
+        let sizes = self.sizes.as_ref().map(|sizes| format!("--size {sizes}"));
+        format!("{} {}", sizes.as_deref().unwrap_or("--workload archive"), self.load_options)
     }
 
     fn measure(
         &self,
         cluster: &Cluster,
+        stock: &Stock,
+        rate: usize,
         watch: impl FnOnce(Duration) -> Result<Vec<Verdict>>,
     ) -> Result<Vec<Verdict>> {
-        let Self { rate, full, write_cache, seconds, load_options, .. } = self;
+        let Self { full, write_cache, settle_seconds, seconds, .. } = self;
         let load = cluster.load(&format!(
-            "{} --filled --rate {} --warmup 20s --duration {seconds}s {load_options}",
-            self.objects(),
+            "{} --rate {} --warmup {settle_seconds}s --duration {seconds}s",
+            stock.options(cluster),
             rate * self.all_disks()
         ))?;
         let period = Duration::from_secs(*seconds);
@@ -208,10 +219,8 @@ impl Setting {
         });
         let (samples, report) = (samples?, load.finish()?);
 
-        let percents = |metric, unit_bytes: u32| {
-            let bytes = |metrics: &String| sum(metrics, metric, "") * f64::from(unit_bytes);
-            let percent = |metrics| format!("{:.1}", bytes(metrics) / self.bytes(1));
-            samples.iter().map(percent).collect::<Vec<_>>().join(", ")
+        let percents = |percent: fn(&Self, &str) -> f64| {
+            series(&samples.iter().map(|it| percent(self, it)).collect::<Vec<_>>())
         };
         let put_mb = report.figure("/megabytes_written_per_second") * period.as_secs_f64();
         let [at_first, at_last] =
@@ -220,13 +229,18 @@ impl Setting {
         let mut verdicts = vec![
             report.no_failures(),
             report.within_limits().of(&format!("at {rate}, {full}% full, cache {write_cache}")),
-            Verdict::figure("bytes moved for each byte put", format!("{moved:.2}")),
-            Verdict::figure("turnovers of the spare room", self.turnovers(put_mb)),
-            Verdict::figure("% live over them", percents("disk_live_bytes", 1)),
-            Verdict::figure(
-                "% free over them",
-                percents("disk_free_extents", self.geometry().extent_bytes),
+            Verdict::at_most(
+                "p99 of larger puts, ms",
+                report.figure("/latency_ms/large_put/p99"),
+                1000.0,
             ),
+            Verdict::figure("bytes moved for each byte put", format!("{moved:.2}")),
+            Verdict::figure(
+                "turnovers of the spare room",
+                format!("{:.2}", self.turnovers(put_mb)),
+            ),
+            Verdict::figure("% live over them", percents(Self::percent_live)),
+            Verdict::figure("% free over them", percents(Self::percent_free)),
         ];
         verdicts.extend(time?);
         Ok(verdicts)

@@ -1,5 +1,6 @@
 //! `cargo xtask bench`: each target for speed as a scenario, with a verdict.
 
+mod ageing;
 mod fio;
 mod hard_disks;
 mod large_object;
@@ -82,6 +83,9 @@ pub struct Bench {
     /// Measure this build of Cairn, and do not make one.
     #[arg(long, value_name = "BINARY")]
     build: Option<PathBuf>,
+    /// Make the load with this build, if the one that is measured is too old [default: that one].
+    #[arg(long, value_name = "BINARY")]
+    load_with: Option<PathBuf>,
     /// Another store to measure for the targets that are ratios, as `cargo xtask compare` takes it
     /// [default: figures that were recorded earlier].
     #[arg(long = "peer", value_name = "STORE")]

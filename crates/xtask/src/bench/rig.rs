@@ -30,6 +30,7 @@ pub enum Lane {
 /// The machine, as one scenario has it.
 pub struct Rig {
     cairn: PathBuf,
+    loader: PathBuf,
     pub peers: Vec<Store>,
     pub objects: u64,
     pub setting: Setting,
@@ -74,6 +75,7 @@ impl Rig {
         };
         Ok(Self {
             cairn: sitting.cairn.clone(),
+            loader: options.load_with.as_ref().unwrap_or(&sitting.cairn).canonicalize()?,
             peers: options.peers.iter().map(|peer| Store::other(peer)).collect(),
             objects: options.objects,
             setting: options.setting.clone(),
@@ -155,9 +157,9 @@ impl Cluster<'_> {
 
     /// Starts `cairn bench` with `options`, and returns once it has filled and warmed up.
     pub fn load(&self, options: &str) -> Result<Load> {
-        let Rig { cairn, dir, load_cores, loads, .. } = self.rig;
+        let Rig { loader, dir, load_cores, loads, .. } = self.rig;
         let report = dir.join(format!("load{}.json", loads.replace(loads.get() + 1)));
-        let mut bench = pinned(load_cores, cairn);
+        let mut bench = pinned(load_cores, loader);
         bench.args(["bench", "--keep", "--cluster"]).arg(&self.started.cluster_file);
         bench.arg("--json").arg(&report).args(options.split_whitespace());
         let mut process = bench.stdout(std::io::stderr()).stderr(Stdio::piped()).spawn()?;
