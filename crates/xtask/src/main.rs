@@ -4,6 +4,7 @@ mod audit;
 mod bench;
 mod compare;
 mod deb;
+mod full_disks;
 mod store;
 mod tests;
 
@@ -31,7 +32,10 @@ enum Task {
     /// Only installs: etcd, Chromium, promtool and the S3 clients.
     Tools,
     /// Measures Cairn against its targets for speed, and says which are met.
+    #[command(args_override_self = true)]
     Bench(bench::Bench),
+    /// Measures the main figure: three runs on full hard disks, with the write cache off and on.
+    FullDisks(full_disks::FullDisks),
     /// Measures a fresh Cairn cluster, and any other stores, on `thumbnails` and `archive`.
     Compare(compare::Compare),
     /// Runs random faults against real processes under load, and checks every promise.
@@ -68,6 +72,7 @@ fn main() -> Result<()> {
         Task::Test { arguments } => test(&arguments),
         Task::Tools => install_tools(),
         Task::Bench(bench) => bench.run(),
+        Task::FullDisks(runs) => runs.run(),
         Task::Compare(compare) => compare.run(),
         Task::Soak(options) => debian::install().and_then(|()| soak(options)),
         Task::Audit(audit) => audit.run(),
