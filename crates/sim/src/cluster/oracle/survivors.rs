@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use cairn_cluster::{Error, ListQuery};
+use cairn_cluster::{Error, ListQuery, VersionId, key};
 use cairn_map::registry::{Answer, Call};
 use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::Version;
@@ -99,12 +99,18 @@ fn is_at_rest(world: &World) -> bool {
         && matches!(world.registry.execute(Call::Run), Ok(Answer::Run(run)) if run.is_vouched)
 }
 
-/// The openings of the members, and the version that they all have of `name`. `None` if they differ,
-/// as after a write that failed.
-fn state(world: &World, name: &str) -> Option<(Openings, Option<Version>)> {
+type Registers = Vec<(VersionId, Version)>;
+
+/// The openings of the members, and what they all have in each register of `name`. `None` if they
+/// differ, as after a write that failed.
+fn state(world: &World, name: &str) -> Option<(Openings, Registers)> {
     let (map, key) = (world.map(), world.store_key(name));
     let members = world.members_for(&map, &key);
-    let version = |disk| Some(world.drive(disk).contents().autopsy().stat(&key)?.version);
+    let version = |disk| {
+        let autopsy = world.drive(disk).contents().autopsy();
+        let own = autopsy.entries.iter().filter(|(it, _)| key::null_of(it) == key);
+        Registers::from_iter(own.map(|(it, stat)| (key::version_id(it), stat.version)))
+    };
     let first = version(*members.first()?);
     let openings = members.iter().map(|it| (it.id, it.opened_at)).collect();
     members.iter().all(|it| version(it) == first).then_some((openings, first))
