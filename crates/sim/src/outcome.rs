@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use cairn_map::Rule;
+
 /// Runs one seed. The same seed must always do exactly the same. A panic counts as a violation.
 pub type Simulation = fn(Run) -> Result<Counters, Violation>;
 
@@ -13,12 +15,16 @@ pub struct Run {
     pub seed: u64,
     /// Whether to print each step. It must change nothing else.
     pub trace: bool,
+    /// Whether the clients of a random cluster use versioning.
+    pub has_versions: bool,
+    /// A rule of the protocol that a random cluster leaves out.
+    pub omit: Option<Rule>,
 }
 
 impl Run {
-    /// A run that prints nothing.
+    /// A run that prints nothing, has no versions, and keeps every rule.
     pub fn quiet(seed: u64) -> Self {
-        Self { seed, trace: false }
+        Self { seed, trace: false, has_versions: false, omit: None }
     }
 }
 
