@@ -10,6 +10,7 @@ use crate::coordinator::alone;
 use crate::coordinator::get::{Subject, undisputed};
 use crate::coordinator::list::{Item, Scope, page_of};
 use crate::coordinator::quorum_read::Goal;
+use crate::coordinator::tally::version;
 use crate::key::{self, Kind};
 use crate::{
     Coordinator, Error, ListQuery, ListedVersion, Listing, ObjectInfo, Position, VersionId,
@@ -83,7 +84,11 @@ impl Coordinator {
                 }
             };
             walk.beneath = Some((position, held.holding));
-            latest = Some((null[key::HEAD_BYTES..].to_vec(), key::version_id(&current.key)));
+            // The null version may have been replaced between the two reads, and only the new one be current.
+            let is_replaced =
+                current.key == null && version(&current.holding) != version(&held.holding);
+            let id = (!is_replaced).then(|| key::version_id(&current.key));
+            latest = Some((null[key::HEAD_BYTES..].to_vec(), id));
         }
         let mut lines = Lines::new(limit);
         let visit = |register: Key, stat| {
@@ -93,8 +98,8 @@ impl Coordinator {
         self.walk(scope.clone(), walk, visit).await?;
         Ok(page_of(&lines.items, query.limit, |key, info| {
             latest.take_if(|(name, _)| name != key.name);
-            let (_, id) = latest.get_or_insert_with(|| (key.name.to_vec(), info.version_id));
-            Some(ListedVersion { info, is_latest: *id == info.version_id })
+            let (_, id) = latest.get_or_insert_with(|| (key.name.to_vec(), Some(info.version_id)));
+            Some(ListedVersion { info, is_latest: *id == Some(info.version_id) })
         }))
     }
 }

@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_cluster::key::{self, Parsed};
 use cairn_cluster::{ObjectInfo, Position, VersionId};
@@ -15,9 +16,10 @@ use cairn_store::Key;
 use parking_lot::Mutex;
 
 use super::Excuse;
+use super::history::time;
 use super::limits::{Limits, Write};
 use crate::Violation;
-use crate::cluster::machinery::{executor, trace};
+use crate::cluster::machinery::{Contents, Drive, executor, trace};
 use crate::cluster::{Value, World};
 
 /// A version's position, which prints more briefly.
@@ -148,7 +150,7 @@ impl Stacks {
                 return Ok(());
             }
             history.unnamed_markers = &markers_on_drives(world, null) - &history.markers();
-            check_within_limits(world, null, &history)
+            check_across_lost_modes(world, null, history)
                 .map_err(|violation| Violation(format!("the name {null:?} is {violation}")))
         })
     }
@@ -169,6 +171,45 @@ fn markers_on_drives(world: &World, null: &Key) -> BTreeSet<Rank> {
         }
     }
     markers
+}
+
+/// An acknowledged change of mode counts as one that failed from when every record of it is lost.
+fn check_across_lost_modes(
+    world: &World,
+    null: &Key,
+    mut history: model::History<Rank>,
+) -> Result<(), model::Violation<Rank>> {
+    while let Err(violation) = check_within_limits(world, null, &history) {
+        let is_lost = |it: &&mut model::Operation<Rank>| {
+            matches!((&it.action, it.outcome), (Request::SetMode(_), Outcome::Done(_)))
+                && has_all_gone_back(
+                    world,
+                    time(it.start),
+                    time(violation.at.min(world.history.tick())),
+                )
+        };
+        let Some(change) = history.operations.iter_mut().rfind(is_lost) else {
+            return Err(violation);
+        };
+        if let Outcome::Done(end) = change.outcome {
+            change.outcome = Outcome::Failed(end);
+        }
+        Excuse::LostWithoutRecord.invoke();
+    }
+    Ok(())
+}
+
+/// Whether, between two times, the registry was lost, and each drive has died or lost all that it had
+/// flushed since the first.
+fn has_all_gone_back(world: &World, since: Duration, until: Duration) -> bool {
+    let has_gone_back = |drive: &Drive| {
+        let states = drive.between(since, until);
+        let flushes = |it: &Contents| it.outline().opened.map(|it| it.flush_count);
+        states[1..].iter().any(|it| it.by_fault && flushes(it) <= flushes(&states[0]))
+    };
+    since < until
+        && world.registry.was_lost(since, until)
+        && world.drives().all(|(machine, drive)| machine.is_dead() || has_gone_back(&drive))
 }
 
 /// It is dear to look into a version's past, so only those are looked into that a violation names.

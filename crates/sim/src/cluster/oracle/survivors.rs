@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use cairn_cluster::{Error, ListQuery};
+use cairn_cluster::{Error, ListQuery, key};
 use cairn_map::registry::{Answer, Call};
 use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::Version;
@@ -97,12 +97,16 @@ fn is_at_rest(world: &World) -> bool {
         && matches!(world.registry.execute(Call::Run), Ok(Answer::Run(run)) if run.is_vouched)
 }
 
-/// The openings of the members, and the version that they all have of `name`. `None` if they differ,
+/// The openings of the members, and the entries that they all have of `name`. `None` if they differ,
 /// as after a write that failed.
-fn state(world: &World, name: &str) -> Option<(Vec<(DiskId, Epoch)>, Option<Version>)> {
+fn state(world: &World, name: &str) -> Option<(Vec<(DiskId, Epoch)>, Vec<Version>)> {
     let (map, key) = (world.map(), world.store_key(name));
     let members = world.members_for(&map, &key);
-    let version = |disk| Some(world.drive(disk).contents().autopsy().stat(&key)?.version);
+    let version = |disk| {
+        let store = world.drive(disk).contents().autopsy();
+        let others = store.entries.iter().filter(|(it, _)| **it != key && key::null_of(it) == key);
+        Vec::from_iter(store.stat(&key).iter().chain(others.map(|it| it.1)).map(|it| it.version))
+    };
     let first = version(*members.first()?);
     let openings = members.iter().map(|it| (it.id, it.opened_at)).collect();
     members.iter().all(|it| version(it) == first).then_some((openings, first))

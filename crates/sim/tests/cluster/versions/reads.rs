@@ -99,6 +99,25 @@ fn a_failed_put_that_a_get_has_shown_is_on_two_disks_though_a_newer_one_lies_els
 }
 
 #[test]
+fn a_later_page_does_not_call_an_old_null_version_the_latest_because_a_new_one_is() {
+    holds_once_enabled(async |stage| {
+        stage.add().await;
+        stage.set_mode(Versioning::Suspended).await;
+        let asks_for_the_top = |text: String| text.starts_with("Stat") && text.contains("\\x10key");
+        let late = stage.network.hold(move |it| it.from == READER && asks_for_the_top((it.text)()));
+        let replace = async {
+            stage.until_caught(&late, 2).await?;
+            sleep(ms(20)).await;
+            stage.put().await.map(|()| late.release())
+        };
+        let client = stage.client(READER);
+        let (listing, replaced) = futures::join!(client.list_versions(KEY, 1), replace);
+        assert_eq!(listing.map(|it| it[KEY].len()), Ok(2));
+        replaced
+    });
+}
+
+#[test]
 fn on_hard_disks_a_get_does_not_wait_for_the_flush_of_a_newer_version() {
     let on_hard_disks = |layout: &mut Layout| {
         with_versions(layout);
