@@ -69,7 +69,7 @@ impl Coordinator {
         })?;
         let limit = query.limit.saturating_add(1);
         let mut walk = Walk { limit, ..Walk::default() };
-        // The name that is being listed, and its current version.
+        // The name that is being listed, and where its current version stands.
         let mut latest = None;
         if let Some((null, id)) = resumed.filter(|(null, _)| scope.range.contains(null)) {
             let subject = Subject::Current(null.clone());
@@ -84,11 +84,10 @@ impl Coordinator {
                 }
             };
             walk.beneath = Some((position, held.holding));
-            // The null version may have been replaced between the two reads, and only the new one be current.
-            let is_replaced =
-                current.key == null && version(&current.holding) != version(&held.holding);
-            let id = (!is_replaced).then(|| key::version_id(&current.key));
-            latest = Some((null[key::HEAD_BYTES..].to_vec(), id));
+            latest = Some((
+                null[key::HEAD_BYTES..].to_vec(),
+                version(&current.holding).map(|it| key::position(&current.key, it)),
+            ));
         }
         let mut lines = Lines::new(limit);
         let visit = |register: Key, stat| {
@@ -98,8 +97,10 @@ impl Coordinator {
         self.walk(scope.clone(), walk, visit).await?;
         Ok(page_of(&lines.items, query.limit, |key, info| {
             latest.take_if(|(name, _)| name != key.name);
-            let (_, id) = latest.get_or_insert_with(|| (key.name.to_vec(), Some(info.version_id)));
-            Some(ListedVersion { info, is_latest: *id == Some(info.version_id) })
+            // Not by its id, as a null version may have been replaced since it was read.
+            let position = Some(info.version_id.position(info.version));
+            let (_, top) = latest.get_or_insert_with(|| (key.name.to_vec(), position));
+            Some(ListedVersion { info, is_latest: *top == position })
         }))
     }
 }

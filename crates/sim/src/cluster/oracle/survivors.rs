@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use cairn_cluster::{Error, ListQuery, key};
+use cairn_cluster::{Error, ListQuery, VersionId, key};
 use cairn_map::registry::{Answer, Call};
 use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::Version;
@@ -14,6 +14,8 @@ use crate::cluster::machinery::{Message, dice, executor, trace};
 
 /// A request may be shed, or meet a new epoch just before its deadline.
 const ATTEMPTS: usize = 3;
+
+type Openings = Vec<(DiskId, Epoch)>;
 
 /// For a cluster that has healed. It waits two periods of `seal_every`, and then lets no request of one
 /// node reach two others. The history checks the answers.
@@ -97,15 +99,17 @@ fn is_at_rest(world: &World) -> bool {
         && matches!(world.registry.execute(Call::Run), Ok(Answer::Run(run)) if run.is_vouched)
 }
 
-/// The openings of the members, and the entries that they all have of `name`. `None` if they differ,
-/// as after a write that failed.
-fn state(world: &World, name: &str) -> Option<(Vec<(DiskId, Epoch)>, Vec<Version>)> {
+type Registers = Vec<(VersionId, Version)>;
+
+/// The openings of the members, and what they all have in each register of `name`. `None` if they
+/// differ, as after a write that failed.
+fn state(world: &World, name: &str) -> Option<(Openings, Registers)> {
     let (map, key) = (world.map(), world.store_key(name));
     let members = world.members_for(&map, &key);
     let version = |disk| {
-        let store = world.drive(disk).contents().autopsy();
-        let others = store.entries.iter().filter(|(it, _)| **it != key && key::null_of(it) == key);
-        Vec::from_iter(store.stat(&key).iter().chain(others.map(|it| it.1)).map(|it| it.version))
+        let autopsy = world.drive(disk).contents().autopsy();
+        let own = autopsy.entries.iter().filter(|(it, _)| key::null_of(it) == key);
+        Registers::from_iter(own.map(|(it, stat)| (key::version_id(it), stat.version)))
     };
     let first = version(*members.first()?);
     let openings = members.iter().map(|it| (it.id, it.opened_at)).collect();
