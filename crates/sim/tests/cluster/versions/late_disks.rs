@@ -14,7 +14,7 @@ use crate::losses::accepted_losses::{destroy_the_members, offer_drives};
 fn holds_above_the_floor(scene: impl AsyncFn(&Stage) -> Played + Copy + Sync + 'static) {
     holds_once_enabled(async move |stage: Stage| {
         scene(&stage).await?;
-        assert_eq!(stage.map().partition(PARTITION).unwrap().floor.0, 0);
+        assert_eq!(stage.map().partition(PARTITION).expect("it has one").floor.0, 0);
         Ok(())
     });
 }
