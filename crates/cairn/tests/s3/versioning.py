@@ -241,6 +241,21 @@ class Versions(VersionedTest):
         self.delete("old\0", VersionId="null")
         self.assertEqual(self.keys(), ["old"])
 
+    def test_a_page_that_ends_with_the_null_version_is_not_listed_again_when_that_changes(self):
+        self.add("key", b"beneath")
+        self.set_status("Suspended")
+        self.put("key")
+        self.set_status("Enabled")
+        self.add("key", b"above")
+        [_, _, beneath] = self.ids("key")
+        listing = partial(self.s3.list_object_versions, Bucket=self.bucket, Prefix="key")
+        page = listing(MaxKeys=2)
+        self.set_status("Suspended")
+        for change in partial(self.put, "key"), partial(self.delete, "key", VersionId="null"):
+            change()
+            rest = listing(KeyMarker=page["NextKeyMarker"], VersionIdMarker=page["NextVersionIdMarker"])
+            self.assertEqual([(it["VersionId"], it["IsLatest"]) for it in rest["Versions"]], [(beneath, False)])
+
     def test_a_version_or_a_marker_keeps_its_bucket(self):
         self.add("old", b"1")
         self.delete("old")

@@ -1,7 +1,7 @@
 //! Listings of versions. `s3s` would write all delete markers apart from the versions, but clients
 //! need them in one order to tell what an object was at some time.
 
-use cairn_cluster::{ListedVersion, VersionId};
+use cairn_cluster::{ListedVersion, ObjectInfo, Position, VersionId};
 use cairn_map::Right;
 use hyper::http::request::Parts;
 use s3s::dto::*;
@@ -25,13 +25,15 @@ impl Operations {
         self.confirm_if_past_the_prefix(bucket, &page.query).await?;
         let listing = self.coordinator.list_versions(bucket, &page.query, after_id).await;
         // Only now, as the listing may be how this node has learned that the bucket has versions.
-        if self.versioning_now(bucket).has_versions() {
+        let has_versions = self.versioning_now(bucket).has_versions();
+        if has_versions {
             permit.require(&self.coordinator, bucket, Right::Read, "list versions").await?;
         }
         let listing = listing.or_s3_error()?;
         // A page may end with a common prefix, which has no version to go on from.
         let last = listing.entries.last().filter(|(key, _)| Some(key) == listing.next.as_ref());
-        let next_id = last.map_or(VersionId::Null, |(_, it)| it.info.version_id);
+        let next_id =
+            last.filter(|_| has_versions).map_or(VersionId::Null, |(_, it)| marker_after(&it.info));
         let output = ListObjectVersionsOutput {
             common_prefixes: page.prefixes(&listing),
             key_marker: page.write(page.query.after.as_deref().unwrap_or_default()),
@@ -50,6 +52,15 @@ impl Operations {
             output.serialize_content(xml)?;
             listing.entries.iter().try_for_each(|(key, it)| write_entry(xml, page.write(key), it))
         }))
+    }
+}
+
+/// Where the next page begins. `null` would not do: by then that version may have been deleted or
+/// replaced, and the versions that were above it would be listed again.
+fn marker_after(last: &ObjectInfo) -> VersionId {
+    match last.version_id {
+        VersionId::Null => VersionId::Own(Position::of(last.version)),
+        own @ VersionId::Own(_) => own,
     }
 }
 
