@@ -16,6 +16,7 @@ KEPT = "/kept/"
 # Each key gets a few requests from each client, all at about the same time.
 KEY_LIFE_S = 0.25
 REQUESTS_A_KEY = 7
+ORIGINALS = 100
 
 
 def set_versioning(client: Client, node: int, status: str) -> Entry:
@@ -106,25 +107,38 @@ def switching(client: Client, node: int, _name: str) -> Iterator[Entry]:
         yield set_versioning(client, node, client.random.choice(["Enabled", "Enabled", "Suspended"]))
 
 
+def insist(read: Callable[..., Entry]) -> Entry:
+    """As elsewhere, a read may first get a 503: a busy machine looks like a fault."""
+    entry = read(must=False)
+    if entry["outcome"] == "failed":
+        time.sleep(0.5)
+        return read(must=True)
+    return entry
+
+
 def run(rig: Rig, client: Client, seconds: int, *kinds: object) -> None:
-    """Afterwards every version of the keys that were fought over must be listed and served."""
+    """Afterwards every version of the keys that were fought over must be listed and served.
+
+    So must objects from before versioning, which the judges no longer follow once they are covered.
+    """
+
+    def write(request: Callable[[], Entry]) -> Entry:
+        return dict(rig.wait_for("a write is taken", lambda: (entry := request())["outcome"] == "acknowledged" and entry))
 
     def read_all_versions(reader: Client, key: str) -> None:
-        def insist(read: Callable[..., Entry]) -> Entry:
-            """As elsewhere, a read may first get a 503: a busy machine looks like a fault."""
-            entry = read(must=False)
-            if entry["outcome"] == "failed":
-                time.sleep(0.5)
-                return read(must=True)
-            return entry
-
         node = reader.random.choice(rig.nodes)
         for row in insist(partial(list_versions, reader, node, key)).get("versions", []):
             insist(partial(reader.get, node, key, wanted=row["id"]))
 
-    rig.wait_for("versioning is enabled", lambda: set_versioning(client, A, "Enabled")["outcome"] == "acknowledged")
+    originals = [write(partial(client.put, A, f"{BUCKET}/originals/{n}.", 4000)) for n in range(ORIGINALS)]
+    enabled_at = write(partial(set_versioning, client, A, "Enabled"))["end"]
+    for n, original in enumerate(originals):
+        write(partial(client.put, A, original["key"], 4000) if n % 2 else partial(client.delete, A, original["key"]))
     random_faults(rig, client, seconds, kinds)
-    writes = [entry for entry in history.load(rig.folder) if entry["op"] in ("put", "delete")]
+    for original in originals:
+        read = insist(partial(client.get, A, original["key"], wanted=NULL))
+        rig.expect("V", read.get("etag") == original["etag"], "an object from before versioning stays as the null version")
+    writes = [entry for entry in history.load(rig.folder) if entry["op"] in ("put", "delete") and entry["start"] > enabled_at]
     in_parallel(rig, read_all_versions, sorted({entry["key"] for entry in writes if KEPT in entry["key"] or UNDONE in entry["key"]}))
     ids = {entry.get("version", NULL) for entry in writes if entry["outcome"] == "acknowledged"}
     rig.expect("V", switching in kinds or NULL not in ids, "every write in an enabled bucket is given an id")
