@@ -9,6 +9,9 @@ from botocore.exceptions import ClientError
 from intruders import ANONYMOUS, Key, Test
 from support import ENDPOINTS
 from versioning import VersionedTest, tags
+from wire import Answer, Signed
+
+ERASURE = b"<Delete><Object><Key>old</Key><VersionId>null</VersionId></Object></Delete>"
 
 
 class Rights(VersionedTest, Test):
@@ -42,6 +45,37 @@ class Rights(VersionedTest, Test):
             partial(self.writer.delete_object, **self.at("old"), IfMatch="*"),
             partial(self.writer.delete_object, **self.at("old")),
         ]
+
+    def hold_back(self, key, method, target, body, meanwhile):
+        """The answer to a request that is admitted before `meanwhile`, and gets its body afterwards."""
+        with Signed(method, f"/{self.bucket}{target}", body, {"Expect": "100-continue"}, **key.identity).begin(0) as held:
+            self.assertEqual(held.recv(100), b"HTTP/1.1 100 Continue\r\n\r\n")
+            meanwhile()
+            held.sendall(body)
+            return Answer(held, method).body
+
+    def test_a_body_that_is_held_back_does_not_outlast_the_right_to_destroy(self):
+        self.set_status("Suspended")
+        for request in ("POST", "?delete", ERASURE), ("PUT", "/old", b"late"):
+            with self.subTest(request):
+                key = Key("owner", self.bucket)
+                self.assertIn(b"AccessDenied", self.hold_back(key, *request, partial(key.grant, "write", self.bucket)))
+        self.assert_history_is_whole()
+
+    def test_a_writer_that_names_the_null_version_as_versioning_begins_changes_no_other(self):
+        def enable_and_cover():
+            self.set_status("Enabled")
+            self.put("old", b"new", Tagging="mark=kept")
+
+        for request in ("POST", "?delete", ERASURE), ("PUT", "/old?tagging&versionId=null", b"<Tagging><TagSet/></Tagging>"):
+            with self.subTest(request):
+                Test.setUp(self)
+                self.put("old")
+                key = Key("write", self.bucket)
+                self.assertIn(b"ServiceUnavailable", self.hold_back(key, *request, enable_and_cover))
+                self.assertIn(b"AccessDenied", self.hold_back(key, *request, lambda: None))
+                self.assertEqual((self.read("old"), self.ids()[1:]), (b"new", ["null"]))
+                self.assert_has(self.s3.get_object_tagging(**self.at("old")), tags("kept")["Tagging"])
 
     def test_a_writer_only_adds_to_the_history(self):
         for version in self.history:

@@ -96,6 +96,14 @@ impl Permit {
         self.key.as_ref().is_some_and(|key| key.right_on(bucket) >= Some(right))
     }
 
+    /// Whether it owns the request's bucket now. It may have lost that right while it held a body back.
+    pub fn is_owner(&self, coordinator: &Coordinator) -> bool {
+        let map = coordinator.node().peek_map();
+        let key = current(self.key.as_deref(), &map).ok().flatten();
+        let right = key.zip(map.bucket(self.bucket().id)).and_then(|(key, it)| key.right_on(it));
+        right == Some(Right::Owner)
+    }
+
     /// Demands that it has such a right now, for a `purpose` that not all of its operation has.
     pub async fn require(
         &self,

@@ -1,5 +1,6 @@
 //! Deletes, one at a time and in batches.
 
+use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -138,11 +139,10 @@ impl Operations {
                 (Some(id), it) => Box::pin(coordinator.delete_version(bucket, name, id, it)).await,
             }
         };
-        let marker = match sender.scope(delete).await {
-            Err(_) if is_ambiguous.load(Relaxed) => return Err(ambiguous_date()),
-            deleted => deleted.or_s3_error()?.and_then(|it| it.marker),
-        };
-        self.confirm_address(bucket, asked, address).map(|()| marker)
+        match sender.scope(self.while_the_same(bucket, asked, address, pin!(delete))).await {
+            Err(_) if is_ambiguous.load(Relaxed) => Err(ambiguous_date()),
+            deleted => Ok(deleted.or_s3_error()?.and_then(|it| it.marker)),
+        }
     }
 }
 

@@ -86,7 +86,7 @@ impl Operations {
         address: Address<'a>,
     ) -> S3Result<Address<'a>> {
         let bucket = permit.bucket();
-        if address.version_id.is_none() || permit.is_granted(bucket, Right::Owner) {
+        if address.version_id.is_none() || permit.is_owner(&self.coordinator) {
             return Ok(address);
         }
         if address.version_id == Some(VersionId::Null) && !bucket.settings.versioning.has_versions()
@@ -98,28 +98,32 @@ impl Operations {
         Ok(address)
     }
 
-    /// Fails if a change that was `asked` of the null version, and `made` to the object, may have met
-    /// another version.
-    pub(super) fn confirm_address(
+    /// Runs a `change` that was `asked` of one address and is `made` to another, unless versioning turns
+    /// out to have been enabled. The two would then no longer be the same version.
+    pub(super) async fn while_the_same<T>(
         &self,
         bucket: &Bucket,
         asked: Address<'_>,
         made: Address<'_>,
-    ) -> S3Result<()> {
-        if asked != made && self.versioning_now(bucket).has_versions() {
-            return Err(s3_error!(
-                ServiceUnavailable,
-                "versioning was enabled meanwhile, so the request applied to the current version"
-            ));
+        change: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        if asked == made {
+            return change.await;
         }
-        Ok(())
+        let (coordinator, id) = (self.coordinator.clone(), bucket.id);
+        let is_unversioned = move || {
+            let map = coordinator.node().peek_map();
+            map.bucket(id).is_none_or(|it| !it.settings.versioning.has_versions())
+        };
+        let outcome = Sender::only_while(is_unversioned.clone()).scope(Box::pin(change)).await;
+        if outcome.is_ok() || is_unversioned() { outcome } else { Err(Error::Unavailable) }
     }
 
     /// The sender in whose scope `name` may be written or deleted. In a suspended bucket that replaces
     /// its null version, even one that newer versions have made history.
     pub(super) async fn spare_history(&self, permit: &Permit, name: &str) -> S3Result<Sender> {
         let (coordinator, bucket) = (self.coordinator.clone(), permit.bucket());
-        let (id, is_owner) = (bucket.id, permit.is_granted(bucket, Right::Owner));
+        let (id, is_owner) = (bucket.id, permit.is_owner(&self.coordinator));
         let mode = move || {
             let map = coordinator.node().peek_map();
             map.bucket(id).map(|it| (it.settings.versioning, it.mode_changes)).unwrap_or_default()
