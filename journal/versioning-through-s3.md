@@ -7,7 +7,7 @@ Any key that could upload could destroy every object for good. Versions help onl
 | Way | What was done |
 |---|---|
 | A delete by id, alone or in a batch, `null` included | It takes `owner`. |
-| `versionId=null` at a node that has yet to hear of the enabling | For a writer it is passed on as a plain delete, which then adds a marker, and is answered 503. No test stages this. |
+| `versionId=null` at a node that has yet to hear of the enabling | For a writer it is passed on as a plain delete, which [gives up](attacking-versions.md) with 503 once it meets the new mode. |
 | Changing an old version's tags | It takes `owner`. |
 | A copy onto itself | It adds a version. |
 | Suspending, or removing the bucket | They take `owner`, and a version or a marker keeps the bucket. |

@@ -1,7 +1,7 @@
 //! Listings of versions. `s3s` would write all delete markers apart from the versions, but clients
 //! need them in one order to tell what an object was at some time.
 
-use cairn_cluster::{ListedVersion, ObjectInfo, Position, VersionId};
+use cairn_cluster::{ListedVersion, ObjectInfo, VersionId};
 use cairn_map::Right;
 use hyper::http::request::Parts;
 use s3s::dto::*;
@@ -58,10 +58,7 @@ impl Operations {
 /// Where the next page begins. `null` would not do: by then that version may have been deleted or
 /// replaced, and the versions that were above it would be listed again.
 fn marker_after(last: &ObjectInfo) -> VersionId {
-    match last.version_id {
-        VersionId::Null => VersionId::Own(Position::of(last.version)),
-        own @ VersionId::Own(_) => own,
-    }
+    VersionId::Own(last.version_id.position(last.version))
 }
 
 /// The page, and the version of its `key-marker` after which it begins.

@@ -151,7 +151,7 @@ impl Client {
         let names =
             self.world.names_in(&self.bucket).into_iter().filter(|it| it.starts_with(prefix));
         let mut found = BTreeMap::from_iter(names.map(|name| (name, Vec::new())));
-        let (mut paged, mut resumed_at_null) = (BTreeSet::new(), BTreeSet::new());
+        let mut paged = BTreeSet::new();
         let mut query = ListQuery {
             prefix: prefix.into(),
             after: None,
@@ -163,17 +163,14 @@ impl Client {
         loop {
             let (entries, next) = self.page_of_versions(query.clone(), after_id).await?;
             let last = entries.last().filter(|it| Some(&it.0) == next.as_ref());
-            after_id = last.map(|it| it.1.version_id);
+            // From its position, as through S3.
+            after_id = last.map(|(_, it)| VersionId::Own(it.version_id.position(it.version)));
             entries.into_iter().for_each(|(name, it)| found.entry(name).or_default().push(it));
             let Some(next) = next else { break };
             paged.insert(next.clone());
-            resumed_at_null.extend((after_id == Some(VersionId::Null)).then(|| next.clone()));
             query.after = Some(next);
         }
-        for (name, infos) in &mut found {
-            if resumed_at_null.contains(name) {
-                drop_repeats(infos);
-            }
+        for (name, infos) in &found {
             let versions = infos.iter().map(model_version).collect();
             let request = Request::List { versions, is_paged: paged.contains(name) };
             self.conclude(&self.line(name, start, Some(request)), &Ok(()));
@@ -216,16 +213,5 @@ impl Client {
             Ok((entries, page.next))
         });
         page.await
-    }
-}
-
-/// A listing that goes on after a null version which has since moved may begin that name again.
-fn drop_repeats(versions: &mut Vec<ObjectInfo>) {
-    let own = |it: &ObjectInfo| Some(it.version_id).filter(|&id| id != VersionId::Null);
-    while !versions.iter().filter_map(own).is_sorted_by(|newer, older| newer > older)
-        && let Some(null) = versions.iter().position(|it| own(it).is_none())
-    {
-        trace::count("listings that began a name again");
-        versions.drain(..=null);
     }
 }
