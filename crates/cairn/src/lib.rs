@@ -49,7 +49,7 @@ enum Program {
     /// Shows a cluster's state, and changes its nodes, disks and keys
     Admin(operator::AdminArgs),
     /// Measures any S3 store under load, verifying every answer
-    Bench(cairn_bench::BenchArgs),
+    Bench(Box<cairn_bench::BenchArgs>),
     /// Checks a running store against the reference model
     Verify(cairn_bench::VerifyArgs),
     /// Verifies a disk whose node is stopped, and can export its objects. Writes nothing to it
@@ -66,7 +66,7 @@ impl Cli {
             Program::Setup(args) => setup::run(args)?,
             Program::Node(args) => return Ok(log_failure(node::run(args))),
             Program::Admin(args) => operator::run(args)?,
-            Program::Bench(args) => return cairn_bench::bench(args),
+            Program::Bench(args) => return cairn_bench::bench(*args),
             Program::Verify(args) => return operator::verify(args),
             Program::CheckDisk(args) => return offline::run(&args),
         }
