@@ -1,6 +1,6 @@
 # Attacking versions
 
-An independent check of [versioning](a-register-for-each-version.md), on real processes with a development build and its own record and judge. Those scripts are not in the repository.
+An independent check of [versioning](a-register-for-each-version.md), on real processes with a development build and its own record and judge. Those scripts are not in the repository, and were not tried on planted faults.
 
 ## What broke
 
@@ -16,14 +16,17 @@ Each has a test through S3 that failed before its fix.
 
 | Tried | Size |
 |---|---|
-| One client for each of five buckets, against an exact model: every kind of write, conditions, tags, changes of mode, a `write` key, and forged and foreign ids. Listings had pages of 1 to 1,000, delimiters, grouping, and names with a zero byte, of 1,024 bytes, or that begin another. The faults were the audit's, in some runs with clocks 5 minutes off. | RUNS |
+| One client for each of five buckets, against an exact model: every kind of write, conditions, tags, changes of mode, a `write` key, and forged and foreign ids. Listings had pages of 1 to 1,000, delimiters, grouping, and names with a zero byte, of 1,024 bytes, or that begin another. The faults were the audit's, in some runs with clocks 5 minutes off. | 105,000 requests, 4,011 listings, 43 episodes of faults |
 | The same while the registry was restored six times, and rebuilt | 33,000 requests, 159 changes of mode |
-| Six clients on shared keys under faults: puts, deletes by id, and a conditional counter | SHARED |
+| Six clients on shared keys under faults: puts, deletes by id, and a conditional counter | 48,000 requests, 16 episodes |
 | A writer's eight kinds of request at a node that had been cut off during changes of mode | 160 requests; no version was harmed, and no bucket with only a marker was removed |
 | A killed cluster of 0.1.0, with tags and an open upload, upgraded and then given versions | 11 kinds of change; bytes and tags were right, also after a restart |
 
 ## What is left
 
+- One of 292 fresh simulated runs with versions got stuck, with no wrong answer: `cairn-sim cluster --versions always --seed 538426668259462`, at 80b98859. A delete by id was answered `Overloaded` for 120 s.
+  With `behind_after` at 1 ms and disks of up to 100 ms, each try of its claim seems to mark a member behind, and so ends its own epoch. It is not mended, and has no test.
+  On real processes with one hard disk slowed 10 to 100 times, all of 150 such deletes succeeded.
 - A batch of 1,000 versions of one key took 37.5 s with `--disk-profile hdd` and no other client. boto3 waits 60 s, so the manual advises smaller batches.
 - A get at a node that has yet to hear of the enabling may leave out `x-amz-version-id: null`.
 - From reading only: a second run of `restore_folder.py` copies overwritten objects once more.
