@@ -158,9 +158,9 @@ impl Geometry {
         (self.extent_bytes / 4).min(2 * MIB)
     }
 
-    /// So much of a large body is gathered, and then written in one place.
+    /// A piece of a body that has less than this can take another chunk, and still fit an extent.
     pub(crate) fn body_piece_bytes(&self) -> u32 {
-        (self.extent_bytes / 4).min(8 * MIB)
+        self.extent_bytes - self.round_up(self.chunk_footprint())
     }
 
     /// The size at which directories and manifests are cut.

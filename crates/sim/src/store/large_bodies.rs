@@ -42,6 +42,8 @@ fn bodies() -> impl Strategy<Value = Bodies> {
             placement,
             above_bytes,
             small_extent_bytes,
+            // A quarter of an extent, as on a large disk, or all of one, as on a small disk.
+            piece_bytes: if small_extent_bytes == 1024 { u32::MAX } else { 8 << 10 },
         },
     )
 }

@@ -10,7 +10,8 @@ use crate::fixture::*;
 const LARGE_BYTES: usize = 7_000;
 
 fn config(placement: Placement) -> Config {
-    let bodies = Bodies { placement, above_bytes: 2_000, small_extent_bytes: 512 };
+    let bodies =
+        Bodies { placement, above_bytes: 2_000, small_extent_bytes: 512, piece_bytes: 8 << 10 };
     Config { bodies, ..Config::default() }
 }
 
@@ -115,6 +116,21 @@ fn a_body_of_short_blocks_is_cut_into_pieces_that_fit_an_extent() {
     let short = bytes.chunks(100).map(|it| Block::new(bytes.slice_ref(it))).collect();
     assert_eq!(disk.wait(disk.store.put(header(0, 1), short)), Ok(Written::Applied));
     assert_eq!((disk.get(0), disk.store.stats().bodies_sent_to_log), (Ok(Some(bytes)), 0));
+    disk.audit();
+}
+
+#[test]
+fn by_default_a_body_that_fits_an_extent_is_one_piece() {
+    let bodies = Bodies { placement: Placement::Apart, above_bytes: 2_000, ..Bodies::default() };
+    let disk = Fixture::with(Geometry::tiny(128), Config { bodies, ..Config::default() }, 0);
+    for (n, bytes) in [(0, 20_000), (1, 100_000)] {
+        assert_eq!(disk.put(n, 1, &body(n, bytes)), Ok(Written::Applied));
+        assert_eq!(disk.get(n), Ok(Some(body(n, bytes))));
+    }
+    (2..5).for_each(|counter| assert_eq!(disk.delete(0, counter), Ok(Written::Applied)));
+    disk.settle();
+    let stats = disk.store.stats();
+    assert_eq!((stats.piece_resets, stats.bodies_sent_to_log), (1, 0));
     disk.audit();
 }
 

@@ -9,6 +9,7 @@ use std::collections::{HashMap, VecDeque};
 use rustc_hash::FxHashMap;
 
 use super::Medium;
+use super::space::Need;
 use crate::chunk::Chunk;
 use crate::entry::{Chunks, Entry};
 use crate::scheduler::Dependency;
@@ -48,6 +49,11 @@ pub struct Upload {
 }
 
 impl Upload {
+    /// What its next chunk needs in order to join the log.
+    pub fn need_in_log(&self) -> Need {
+        if self.gives_way && !self.overdue { Need::Stream } else { Need::Chunk }
+    }
+
     /// How many blocks of the buffer would make a chunk after the first `skipped`, and their bytes.
     pub fn chunk_after(&self, skipped: usize, geometry: &Geometry) -> (usize, u32) {
         let (mut blocks, mut bytes) = (0, 0);

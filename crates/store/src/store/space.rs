@@ -32,7 +32,7 @@ pub enum Need {
     Chunk,
     /// The same, of a long body or a copy.
     Stream,
-    /// A piece of a body, beside the log. It waits for no extent: without one, it goes to the log.
+    /// A piece of a body, beside the log. Without a hole or an extent, it needs the log.
     Piece,
 }
 
