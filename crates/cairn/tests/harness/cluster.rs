@@ -59,9 +59,14 @@ impl Cluster {
 
     /// Runs `cairn dev` on the folder that is packed in `archive`, until it is whole.
     pub fn dev_from(archive: &Path) -> Self {
+        Self::dev_from_with(archive, &[])
+    }
+
+    /// The same, with further `options`.
+    pub fn dev_from_with(archive: &Path, options: &[&str]) -> Self {
         let mut cluster = Self::unpacked(archive);
         // Its open uploads must not count as abandoned, however old the archive gets.
-        cluster.start_dev(&["--set", "cluster.upload_lifetime=20years"]);
+        cluster.start_dev(&[&["--set", "cluster.upload_lifetime=20years"], options].concat());
         cluster.wait_until_whole();
         cluster
     }
@@ -263,6 +268,13 @@ impl Cluster {
         )
         .text(path)
         .map_err(|error| format!("{error:#}"))
+    }
+
+    /// The sum of a node's metrics that begin with `name`.
+    pub fn metric(&self, node: usize, name: &str) -> u64 {
+        let page = self.admin_text(node, "/metrics").unwrap();
+        let lines = page.lines().filter(|line| line.starts_with(name));
+        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
     }
 
     /// Runs `cairn admin`. Gives its output, or its complaint.

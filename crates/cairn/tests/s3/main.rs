@@ -6,6 +6,7 @@ mod date_marks;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod rotten_tags;
+mod small_extents;
 
 use std::ffi::OsString;
 use std::io::Write;

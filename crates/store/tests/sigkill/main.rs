@@ -43,6 +43,7 @@ fn new_disk(geometry: Geometry) -> Result<(TempDir, Orders)> {
         batch_bytes,
         window_bytes,
         index_cache_bytes,
+        bodies_apart: false,
         omit: None,
         fuse: None,
     };
@@ -65,8 +66,19 @@ fn maybe_die_opening(judge: &mut Judge, orders: &Orders) -> Result<bool> {
 #[test]
 fn reclaiming_a_full_disk_under_load_never_leaves_a_pointer_into_a_reset_extent() -> Result<()> {
     victim::serve_if_chosen();
+    kill_a_full_disk_under_load(false)
+}
+
+#[test]
+fn reusing_small_extents_under_load_never_leaves_a_pointer_into_a_reset_piece() -> Result<()> {
+    victim::serve_if_chosen();
+    kill_a_full_disk_under_load(true)
+}
+
+fn kill_a_full_disk_under_load(bodies_apart: bool) -> Result<()> {
     let geometry = Geometry { block_bytes: 4 * KIB, ..Geometry::new(256 << 20, Some(512 * KIB)) };
     let (_folder, mut orders) = new_disk(geometry)?;
+    orders.bodies_apart = bodies_apart;
     let (crowd, mut judge) = (Crowd::taking(geometry.disk_bytes * 85 / 100), Judge::default());
     let mut life = judge.start(&orders)?;
     for &name in &crowd.large {

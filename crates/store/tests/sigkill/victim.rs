@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use cairn_disk::{Command, Device, Disk, Io, Options, Priority, Sink};
 use cairn_store::{
-    Block, Config, Error, Handle, Header, Label, Span, Start, Stats, Version, Written,
+    Block, Config, Error, Handle, Header, Label, Placement, Span, Start, Stats, Version, Written,
 };
 use futures::StreamExt;
 use futures::channel::mpsc;
@@ -65,7 +65,12 @@ fn open(orders: &Orders) -> (Handle, Arc<Trap>) {
         Start::Existing
     };
     let omit = orders.omitted_edge();
-    let config = Config { batch_bytes, window_bytes, index_cache_bytes, omit, ..Config::default() };
+    let mut config =
+        Config { batch_bytes, window_bytes, index_cache_bytes, omit, ..Config::default() };
+    if orders.bodies_apart {
+        config.bodies.placement = Placement::Apart;
+        (config.bodies.above_bytes, config.bodies.small_extent_bytes) = (8 << 10, 4 << 10);
+    }
     let device = Arc::new(Trapped(trap.clone()));
     let complain = |event| panic!("a healthy disk gave {event:?}");
     let (store, _) =
