@@ -154,7 +154,7 @@ fn by_default_only_a_hard_disk_has_small_extents_and_a_band() {
         let disk = Fixture::with(geometry, Config { rotational, ..Config::default() }, 0);
         // The log begins in the first three extents.
         (0..40).for_each(|n| drop(disk.put(n, 1, &body(n, 4_000))));
-        disk.put("large", 1, &body(40, 9_000)).unwrap();
+        disk.put("large", 1, &body(40, 40_000)).unwrap();
         let position = |name| disk.stat(name).unwrap().unwrap().object.unwrap().position;
         ["39", "large"].map(|name| position(name) * 100 / geometry.disk_bytes)
     };
