@@ -65,9 +65,9 @@ pub const SCRUBBED_PER_LOGGED: u64 = 16;
 
 /// Uploads together gather so much in memory. Beyond that, pieces are shorter, and cost more seeks.
 pub const GATHERED_BYTES: u64 = 64 << 20;
-/// Once holes are this share of the split extents, a piece is cut to fit one. Sooner would scatter
-/// bodies, and later would leave the log less room for garbage.
-pub const CUTTING_SHARE: u64 = 50;
+/// Once holes are this share of the split extents, or halfway to the next limit, a piece is cut to
+/// fit one. Sooner would scatter bodies, and later would leave the log less room for garbage.
+pub const CUTTING_SHARE: u64 = 20;
 /// Once holes are this share of the spare room, bodies are not refilling them, and split extents
 /// may be victims.
 pub const CLOSING_SHARE: u64 = 2;
