@@ -10,8 +10,6 @@ use std::collections::VecDeque;
 use cairn_disk::IoId;
 
 use super::Store;
-use super::operation::Halt;
-use super::space::Need;
 use crate::Edge;
 use crate::log::Record;
 use crate::place::{ExtentId, Place};
@@ -30,31 +28,9 @@ pub struct PieceReset {
 pub type PieceResets = VecDeque<PieceReset>;
 
 impl Store {
-    /// Finds a piece, or waits until the log has room for `need`, and tries again.
-    ///
-    /// The body may then have the extent that the log would take for it. In the log it would make
-    /// garbage collection dearer just when that is behind, and a busy disk would never catch up.
-    /// Only a disk that is about to refuse puts gives no piece, as the log packs more tightly.
-    pub(super) fn find_piece(
-        &mut self,
-        sizes: &[u32],
-        need: Need,
-    ) -> Result<Option<(Place, usize)>, Halt> {
-        if let Some(piece) = self.allocate_piece(sizes, self.unsplit_extents()) {
-            return Ok(Some(piece));
-        }
-        self.need(need)?;
-        let margin_bytes =
-            u64::from(self.unsplit_extents()) * u64::from(self.medium.geometry.extent_bytes);
-        if self.used_bytes() + margin_bytes > self.capacity_bytes() {
-            return Ok(None);
-        }
-        Ok(self.allocate_piece(sizes, self.reserve_for(Need::Piece)))
-    }
-
     /// A piece for chunks of these `sizes`, and how many of them it takes: all, if a hole or a
     /// newly split extent has room. It is cut to fit if there are many holes, or no extent to spare.
-    fn allocate_piece(&mut self, sizes: &[u32], kept_extents: u32) -> Option<(Place, usize)> {
+    pub(super) fn allocate_piece(&mut self, sizes: &[u32]) -> Option<(Place, usize)> {
         let (extents, extent_bytes) = (&self.medium.extents, self.medium.geometry.extent_bytes);
         let split_bytes = u64::from(extents.split_count) * u64::from(extent_bytes);
         let many_bytes = (split_bytes / CUTTING_SHARE).min(self.spare_bytes() / CLOSING_SHARE / 2);
@@ -63,7 +39,7 @@ impl Store {
         let fits = |count: &usize| bytes_of(*count) <= extents.pieces.largest_hole_bytes();
         let mut fitting = (1..=sizes.len()).take_while(fits).count();
         let is_enough = fitting == sizes.len() || (fitting > 0 && has_many_holes);
-        if !is_enough && extents.free_count() > kept_extents {
+        if !is_enough && extents.free_count() > self.unsplit_extents() {
             let extent = self.medium.extents.split(extent_bytes)?;
             self.log.append_record(&mut self.medium, &Record::Split(extent));
             self.victims.reconsider();
