@@ -1,9 +1,6 @@
 # Large bodies in small extents, and a band
 
-**Built and simulated, but not part of a release.** It has had no independent check, and has never run as a real process. [What remains](#what-remains) is at the end.
-
-**This code is not in the main line's files.** Its commits are in the history, joined by a merge that took none of their changes, so merging them again does nothing.
-To take it up, apply `git diff 903e689c 2366a19d` with `git apply --3way`. The paths below are that commit's.
+This entry records the work as it was first built, in simulation only. It has since been merged, and [adapted to small disks](small-extents-on-small-disks.md).
 
 ## The problem
 
