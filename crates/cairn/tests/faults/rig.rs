@@ -129,9 +129,7 @@ impl Rig {
 
     /// The sum of a node's metrics whose names begin like this.
     pub fn metric(&self, node: usize, name: &str) -> u64 {
-        let page = self.cluster.admin_text(node, "/metrics").unwrap();
-        let lines = page.lines().filter(|line| line.starts_with(name));
-        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
+        self.cluster.metric(node, name)
     }
 
     /// Returns once the node has stopped running, which is later than the signal is sent.
