@@ -33,7 +33,7 @@ enum Task {
     Tools,
     /// Measures Cairn against its targets for speed, and says which are met.
     #[command(args_override_self = true)]
-    Bench(bench::Bench),
+    Bench(Box<bench::Bench>),
     /// Measures the main figure: three runs on full hard disks, with the write cache off and on.
     FullDisks(full_disks::FullDisks),
     /// Measures a fresh Cairn cluster, and any other stores, on `thumbnails` and `archive`.

@@ -19,13 +19,13 @@ use fake::{FakeStore, Flaw};
 #[derive(Parser)]
 #[command(no_binary_name = true)]
 enum Command {
-    Bench(BenchArgs),
+    Bench(Box<BenchArgs>),
     Verify(VerifyArgs),
 }
 
 fn run(line: &str) -> anyhow::Result<ExitCode> {
     match Command::parse_from(line.split_whitespace()) {
-        Command::Bench(args) => cairn_bench::bench(args),
+        Command::Bench(args) => cairn_bench::bench(*args),
         Command::Verify(args) => cairn_bench::verify(args, |_| {}),
     }
 }
