@@ -32,7 +32,10 @@ impl Map {
         if let Setting::Versioning(mode) = *new {
             let bucket = self.bucket(id).ok_or(Refusal::NoSuchBucket)?;
             let old = bucket.settings.versioning;
-            require(mode.has_versions(), Refusal::Overtaken)?;
+            // It is not counted, or a disk's catalog could turn versioning off in another history.
+            if !mode.has_versions() {
+                return require(!old.has_versions(), Refusal::Overtaken);
+            }
             if mode != old {
                 let first = if old.has_versions() { bucket.mode_changes.first } else { self.epoch };
                 self.begin_mode(id, first)?;
