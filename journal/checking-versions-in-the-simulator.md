@@ -16,7 +16,7 @@ that version. All 800 checks took 38 s of processor time.
 
 A failure is shrunk to a few versions, and only those are traced through the drives. One to which a limit applied is left out from that moment. The register's own check goes on.
 
-Tests choose whether a run has versions, and `cairn-sim` gives them to odd seeds. A run without them draws no new dice.
+Tests choose whether a run has versions, and `cairn-sim` gives them to half of the seeds. A run without them draws no new dice.
 
 ## What it found
 
