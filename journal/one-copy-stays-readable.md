@@ -59,5 +59,5 @@ after the two had been given up, and with a member of etcd paused.
 - Each write is entered in three tables, and looked up six more times, in batches. That was not timed.
 - A lone read takes one more call, and four or five calls to etcd. A node that has many waits up to 2 ms for each node of the cluster, or a tenth of that with `--never-restored`.
 - **One more way to a stale read.** If etcd is restored *with its memory*, its run goes on. One replica that had been cut off now suffices, where it took two.
-- Likewise, one machine that is restored with its memory to after its last report can now give a stale read, if the other two are away. That is the third limit in the promises.
+- Likewise, one machine that is restored with its memory to after its last report can now give a stale read, if the other two are away. That is the third limit in the promises. [A later check](attacking-lone-reads.md) narrowed the first, and added a setting that closes both.
 - A failed write stays unsettled until a get, a round or a scrub spreads it. If its disk is left alone first, that key and its listings fail.

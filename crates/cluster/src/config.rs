@@ -43,6 +43,12 @@ pub struct Config {
     /// See `journal/hearing-the-third-member.md`. A cluster that is
     /// [never restored](cairn_map::Map::is_never_restored) takes the shortcut whatever this says.
     pub memory_snapshots: bool,
+    /// Whether this node takes the word of one member for a read that finds no quorum.
+    ///
+    /// With `false` such reads fail, so no single machine that is restored with its memory can make
+    /// them stale. That is off by default, as it makes objects unreadable of which a good copy is in
+    /// reach. Choose it if etcd or a node may be restored so. See `journal/attacking-lone-reads.md`.
+    pub lone_reads: bool,
     /// The least time before a read turns to another replica. It adapts upwards from here.
     pub min_hedge: Duration,
     /// How long a disk that failed to answer is asked last, before it is tried again.
@@ -76,6 +82,7 @@ impl Default for Config {
             quorum_timeout: Duration::from_secs(5),
             behind_after: Duration::from_millis(200),
             memory_snapshots: true,
+            lone_reads: true,
             min_hedge: Duration::from_millis(10),
             breaker_cooldown: Duration::from_millis(500),
             latency_limits: LatencyLimits::default(),

@@ -105,11 +105,13 @@ pub enum Rule {
     SettlingNeedsEverySeat,
     /// Those answers and marks are all of one epoch.
     SettlingInOneEpoch,
+    /// One member does not answer alone if a node in reach has seen more than the registry has.
+    LoneReadsHearTheNodes,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 48] = [
+    pub const ALL: [Self; 49] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -158,5 +160,6 @@ impl Rule {
         Self::LoneVersionsAreCommitted,
         Self::SettlingNeedsEverySeat,
         Self::SettlingInOneEpoch,
+        Self::LoneReadsHearTheNodes,
     ];
 }

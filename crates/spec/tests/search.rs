@@ -49,7 +49,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         // This takes a million states, and is in the deep suite. `stories.rs` misses it.
         Rule::SettlingInOneEpoch => return None,
         // The model's registry is never restored. The simulator's `lone_members` tests miss this.
-        Rule::LoneReadsNeedAVouchedRegistry => return None,
+        Rule::LoneReadsNeedAVouchedRegistry | Rule::LoneReadsHearTheNodes => return None,
         // These take four faults or more, too many for a quick search. `stories.rs` misses them.
         Rule::JoinersAreHeard | Rule::FormerMembersAreHeard | Rule::HandOver => return None,
         // These are missed in `conditional.rs`, and the last in the simulator's `conditions` tests.

@@ -119,6 +119,8 @@ pub struct Cluster {
     pub scrub_rate: Option<ByteSize>,
     /// `false` is off by default: see [`cairn_cluster::Config::memory_snapshots`].
     pub memory_snapshots: Option<bool>,
+    /// `false` is off by default: see [`cairn_cluster::Config::lone_reads`].
+    pub lone_reads: Option<bool>,
     #[serde(deserialize_with = "some_duration")]
     pub get_latency_limit: Option<Duration>,
     #[serde(deserialize_with = "some_duration")]
@@ -220,6 +222,7 @@ impl Config {
             self.disks.len().max(1) as u64 * cairn_cluster::Config::LEAD_BYTES_PER_DISK;
         config.latency_limits = self.cluster.latency_limits();
         set(&mut config.memory_snapshots, self.cluster.memory_snapshots);
+        set(&mut config.lone_reads, self.cluster.lone_reads);
         set(&mut config.upload_lifetime, self.cluster.upload_lifetime);
         set(&mut config.max_level, self.cluster.max_level);
         config.sweep_every = config.sweep_every.min(config.upload_lifetime);

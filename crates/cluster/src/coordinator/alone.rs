@@ -77,6 +77,9 @@ impl Coordinator {
         members: &LoneMembers,
     ) -> Result<(), Refusal> {
         let node = &self.node;
+        if !node.config.lone_reads {
+            return Err(Refusal::Unreachable);
+        }
         let witnesses =
             members.values().map(|&disk| (disk, asked_under.seated(disk).node)).collect();
         let confirmed = confirm(node.clone(), witnesses, asked_under.epoch());

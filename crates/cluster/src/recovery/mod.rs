@@ -38,7 +38,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
-use cairn_map::{Epoch, Map};
+use cairn_map::{Epoch, Landmark, Map};
 use tokio::sync::Mutex;
 
 pub use self::archive::{Archive, FlushCounts};
@@ -75,9 +75,10 @@ pub struct RestoreGuard {
     lacks_majority: AtomicBool,
     delta_rounds: SingleFlight<bool>,
     catalog_rounds: SingleFlight<bool>,
-    run_checks: SingleFlight<Option<Arc<Map>>>,
     /// Whether any of those has succeeded since this node started.
     has_confirmed_catalog: AtomicBool,
+    check_requests: SingleFlight<Option<Arc<Map>>>,
+    run_checks: SingleFlight<Option<Landmark>>,
     /// Whether this node may have been restored with the registry, and so have forgotten its vows.
     pub(crate) abstains: AtomicBool,
 }
@@ -97,6 +98,7 @@ impl RestoreGuard {
             this: this.clone(),
             flush_notes: FlushNotes::new(archive.clone(), node.env.runtime.clone()),
             delta_rounds: SingleFlight::new(node.env.runtime.clone()),
+            check_requests: SingleFlight::new(node.env.runtime.clone()),
             run_checks: SingleFlight::new(node.env.runtime.clone()),
             catalog_rounds: SingleFlight::new(node.env.runtime.clone()),
             node,

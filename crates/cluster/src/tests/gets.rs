@@ -286,15 +286,17 @@ async fn with_every_copy_rotten_a_get_fails_until_the_key_is_put_again() {
 
 #[tokio::test(start_paused = true)]
 async fn a_failed_put_whose_only_copy_rots_does_not_cost_the_value_before_it() {
-    for before in [Ok(body(1, 3 * WINDOW)), Err(Error::NoSuchKey)] {
-        let (stage, partial) = (Stage::new().await, body(2, 1000));
+    let values = [Ok(body(1, 3 * WINDOW)), Err(Error::NoSuchKey)];
+    for (before, alone) in values.into_iter().flat_map(|it| [(it.clone(), false), (it, true)]) {
+        let (stage, partial) = (Stage::with_lone_reads(alone).await, body(2, 1000));
         if let Ok(bytes) = &before {
             stage.put("k", bytes).await.unwrap();
         }
         strand(&stage, &partial).await;
         stage.rot(1, &partial[100..116]);
         stage.down(&[3]);
-        assert_eq!(stage.get("k").await, Err(Error::Unavailable));
+        let due = if alone { before.clone() } else { Err(Error::Unavailable) };
+        assert_eq!(stage.get("k").await, due);
 
         // A round, which finds the newer version on disk 1 and cannot read it.
         stage.obstruct(&[]);
@@ -395,13 +397,26 @@ async fn a_hot_key_is_served_by_its_coordinator_and_still_checked() {
 
 #[tokio::test(start_paused = true)]
 async fn a_disk_that_crashed_does_not_vote() {
-    let stage = Stage::new().await;
+    let stage = Stage::with_lone_reads(false).await;
     stage.put("k", &body(1, 10)).await.unwrap();
     stage
         .change(Change::OpenDisk { disk: DiskId(1), path: "d".into(), stamp: 2, closed: None })
         .await;
     assert_eq!(stage.get("k").await, Ok(body(1, 10)));
     stage.down(&[2]);
+    assert_eq!(stage.get("k").await, Err(Error::Unavailable));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_that_crashed_does_not_answer_alone() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage
+        .change(Change::OpenDisk { disk: DiskId(1), path: "d".into(), stamp: 2, closed: None })
+        .await;
+    stage.down(&[2]);
+    assert_eq!(stage.get("k").await, Ok(body(1, 10)));
+    stage.down(&[2, 3]);
     assert_eq!(stage.get("k").await, Err(Error::Unavailable));
 }
 

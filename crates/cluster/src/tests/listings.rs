@@ -1,5 +1,7 @@
 use std::collections::BTreeSet;
 
+use cairn_map::{Change, DiskId};
+
 use super::stage::{Stage, body};
 use super::world::Fate;
 use crate::{Error, ListQuery, Runtime};
@@ -77,6 +79,13 @@ async fn a_listing_fails_rather_than_leave_out_a_partition() {
     stage.obstruct(&[(1, "", Fate::Ignored)]);
     assert_eq!(list_all(&stage, query.clone()).await, Ok(Vec::new()));
     stage.down(&[1, 2]);
+    assert_eq!(list_all(&stage, query.clone()).await, Ok(Vec::new()));
+    // The last member of one partition has crashed, and so may not answer alone.
+    stage
+        .change(Change::OpenDisk { disk: DiskId(3), path: "d".into(), stamp: 2, closed: None })
+        .await;
+    assert_eq!(list_all(&stage, query.clone()).await, Err(Error::Unavailable));
+    stage.down(&[1, 2, 3]);
     assert_eq!(list_all(&stage, query).await, Err(Error::Unavailable));
 }
 

@@ -48,6 +48,11 @@ impl Stage {
         Self::with(4, vec![[1, 2, 3]], Config { memory_snapshots: false, ..Self::config() }).await
     }
 
+    /// The same, where one member is enough for a read, or never is.
+    pub async fn with_lone_reads(lone_reads: bool) -> Self {
+        Self::with(4, vec![[1, 2, 3]], Config { lone_reads, ..Self::config() }).await
+    }
+
     pub fn config() -> Config {
         Config {
             window_bytes: WINDOW as u64,

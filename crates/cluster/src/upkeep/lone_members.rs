@@ -18,6 +18,7 @@ impl Host {
         let affected = BTreeSet::from_iter(away.flat_map(|disk| disk.partitions.iter()));
         let lone = Vec::from_iter(affected.into_iter().filter_map(may_answer));
         let reads = match lone.iter().filter(|&&may_answer| !may_answer).count() {
+            _ if !self.node.config.lone_reads => "so do reads, as `lone_reads` is false".into(),
             _ if !self.last_run.lock().is_vouched && !map.is_never_restored() => {
                 "so do reads, as the registry has restarted and has not heard every node. If it was \
                  not restored from a backup, `cairn admin trust-registry` lets reads go on"

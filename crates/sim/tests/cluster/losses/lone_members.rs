@@ -1,10 +1,12 @@
 //! One member serves what is settled, and nothing of which it cannot be sure.
 
+use std::sync::{Arc, Mutex};
+
 use cairn_cluster::{ListQuery, Operation};
-use cairn_map::{NodeId, Rule};
+use cairn_map::{NodeId, Presence, Rule};
 use cairn_sim::Violation;
-use cairn_sim::cluster::machinery::Message;
-use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::executor::{now, sleep};
+use cairn_sim::cluster::machinery::{Message, REGISTRY};
 use cairn_sim::cluster::{Layout, WINDOW_BYTES, ms, until};
 
 use crate::stage::*;
@@ -220,6 +222,100 @@ fn a_restored_registry_that_has_lost_the_mark_is_not_believed() {
 fn known_issue_a_lone_member_believes_a_registry_that_is_turned_back_with_its_memory() {
     holds(async |stage| {
         lose_the_mark(stage, |stage, backup| stage.registry.turn_back(backup)).await
+    });
+}
+
+/// The writer knows of the mark. C can call it, but hears nothing else from it, and nor does the registry.
+#[test]
+fn a_node_in_reach_gives_away_a_registry_that_is_turned_back_with_its_memory() {
+    holds_thanks_to(Rule::LoneReadsHearTheNodes, async |stage| {
+        let_it_settle(&stage).await;
+        let (cut, backup) = (stage.isolate(C), stage.registry.backup());
+        stage.put().await?;
+        let _others = [A, B, READER].map(|node| stage.isolate(node));
+        let _untold = (stage.cut(WRITER, [REGISTRY]), stage.hold(C, [WRITER], "Deltas"));
+        let _late = stage.hold(WRITER, [C], "");
+        sleep(ms(100)).await;
+        stage.registry.turn_back(backup);
+        drop(cut);
+        for _ in 0..4 {
+            try_to_read(&stage, C, KEY).await;
+        }
+        Ok(())
+    });
+}
+
+/// The simulator cannot turn memory back. A put that misses C and leaves no mark has the same result as
+/// one that C flushed, just before it was turned back to after its last report.
+fn leave_no_marks(layout: &mut Layout) {
+    (layout.omit, layout.checks_marks) = (Some(Rule::BehindRecords), false);
+}
+
+async fn lose_an_unreported_put(stage: Stage) -> Played {
+    let_it_settle(&stage).await;
+    let cut = stage.cut(C, [A, B, WRITER]);
+    stage.put().await?;
+    assert!(stage.disk(C).is_unmarked(PARTITION));
+    let away = [A, B, WRITER].map(|node| stage.isolate(node));
+    try_to_read(&stage, READER, KEY).await;
+    drop((cut, away));
+    stage.until_whole().await?;
+    expect_served(&stage, READER, KEY).await
+}
+
+#[test]
+#[should_panic(expected = "is not linearizable")]
+fn known_issue_a_lone_member_that_is_turned_back_to_after_its_last_report_is_believed() {
+    holds_with(leave_no_marks, lose_an_unreported_put);
+}
+
+#[test]
+fn without_lone_reads_no_single_restore_with_memory_gives_a_stale_read() {
+    let turn_off = |layout: &mut Layout| layout.config.lone_reads = false;
+    holds_with(turn_off, async |stage| {
+        lose_the_mark(stage, |stage, backup| stage.registry.turn_back(backup)).await
+    });
+    let and_leave_no_marks = move |layout: &mut Layout| {
+        turn_off(layout);
+        leave_no_marks(layout);
+    };
+    holds_with(and_leave_no_marks, lose_an_unreported_put);
+}
+
+#[test]
+fn one_node_checks_the_registry_for_all_at_a_bounded_rate() {
+    holds(async |stage| {
+        let_it_settle(&stage).await;
+        let _away = [A, B].map(|node| stage.isolate(node));
+        let is_down = |node| stage.disk(node).presence != Presence::Up;
+        until("both are down", || is_down(A) && is_down(B)).await?;
+        sleep(ms(500)).await;
+        let callers = Arc::new(Mutex::new(Vec::new()));
+        let seen = callers.clone();
+        let _watched = stage.network.hold(move |it: &Message| {
+            if it.to == REGISTRY && (it.text)().starts_with("Run") {
+                seen.lock().expect("no panic").push(it.from);
+            }
+            false
+        });
+        let take_counts = || {
+            let callers = std::mem::take(&mut *callers.lock().expect("no panic"));
+            [true, false].map(|is_c| callers.iter().filter(|&&it| (it == C) == is_c).count())
+        };
+        sleep(ms(4000)).await;
+        let ([_, by_idle_others], began) = (take_counts(), now());
+        let keep_reading = async |through| {
+            while now() < began + ms(2000) {
+                stage.client(through).get("absent").await.expect("C answers");
+                sleep(ms(5)).await;
+            }
+        };
+        futures::future::join_all([C, READER, WRITER].map(|it| keep_reading(it))).await;
+        // A check asks twice. There are forty a second, after a first burst.
+        let [by_c, by_others] = take_counts();
+        assert!((20..=200).contains(&by_c), "C made {by_c} calls");
+        assert!(by_others <= by_idle_others, "{by_others} calls, and {by_idle_others} when idle");
+        Ok(())
     });
 }
 
