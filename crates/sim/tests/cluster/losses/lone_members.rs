@@ -394,3 +394,31 @@ fn a_survivor_that_was_turned_back_with_its_memory_answers_nothing() {
         );
     }
 }
+
+#[test]
+fn lone_reads_stay_right_while_the_partition_is_written_split_and_moved() {
+    for leaver in [A, C] {
+        let counters = holds_uncached(async move |stage| {
+            stage.add_newcomer().await?;
+            fail_a_put_on_c(&stage, "failed").await;
+            let cut = stage.cut(READER, [A, B, D]);
+            for change in [Operation::Split, Operation::Drain(vec![stage.disk(leaver).id])] {
+                stage.operate(WRITER, change).await.map_err(Violation)?;
+                for pause in [0, 20, 100, 700, 0, 1500] {
+                    stage.put().await?;
+                    sleep(ms(pause)).await;
+                    try_to_read(&stage, READER, KEY).await;
+                    try_to_read(&stage, READER, "failed").await;
+                    let _cut = stage.cut(WRITER, [C]);
+                    try_to_read(&stage, WRITER, "failed").await;
+                }
+            }
+            drop(cut);
+            stage.until_whole().await?;
+            let_it_settle(&stage).await;
+            let _cut = stage.cut(READER, [A, B, C]);
+            expect_served(&stage, READER, KEY).await
+        });
+        assert!(counters.get("lone_reads") > 0);
+    }
+}
