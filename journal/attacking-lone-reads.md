@@ -37,6 +37,9 @@ With 12 nodes, two of them dead, and 30 clients that got only keys with one copy
 
 While the checker is silent and not yet recorded as down, each node checks for itself. By arithmetic that is 40 pages a second up to 50 nodes, 120 at 150 and 800 at 1,000, after a burst of eight for each node.
 
+My first version waited for a silent checker on every read. Two fixed seeds then ran out of time for a listing, which also waited for silent disks anew in each pass.
+Now a checker that has failed is not waited for until it answers again, and a pass turns to lone members after a fifth of its time at most.
+
 ## What settling costs
 
 In a profile of one of three nodes on `thumbnails`, 34 of 2,651 samples (1.3%) had settling on their stack. That leaves out the sending of its messages.
@@ -54,12 +57,19 @@ Five nodes, of which two were away.
 - A `settled.N` that was old, torn or missing gave errors, and `status` did not say why. A peer's file for the same contents was accepted, rightly.
 - An old image of the machine, and a wiped disk with its last `settled.N`, gave errors. All was served once the peers were back.
 
+With versioning on, the same held for puts and deletes that were cut off, and for markers, deletes by id, gets by id and listings of versions.
 Splits and moves were attacked in a scene. The overflow was only read, and has its unit test.
 
 ## A survivor that crashes
 
 It serves nothing, and that is forced wherever machines may be restored. In one run it loses power at *t*. In the other it flushes one more put, and its disk and `state_dir` are then restored to *t*, before its next report.
 To serve in the first would be stale in the second, with no memory restored at all. With `--never-restored` it is not forced, as the notes of flushes show a lost flush. That was not built.
+
+## A hand-over that never ends
+
+One scene of returning disks got stuck on 23 of 24 seeds once lone reads came in. A's copy of a failed put has rotted, and B is restored to an image that has a good one. The scene holds back A's void until a get is answered.
+That used to be after B's hand-over. Now C answers at once, and rightly. A then tries to copy its rotten version to C, which B does not show until it has handed over. B asks for the key's lock, and times out.
+The trace suggests that the others' attempts keep the lock from it. It is not fixed. The scene runs as before with `lone_reads = false`, and the new order is a known issue.
 
 ## The tests that had changed
 

@@ -79,6 +79,8 @@ pub struct RestoreGuard {
     has_confirmed_catalog: AtomicBool,
     check_requests: SingleFlight<Option<Arc<Map>>>,
     run_checks: SingleFlight<Option<Landmark>>,
+    /// Whether the last request for a check failed. The next is then not waited for.
+    has_checker_failed: AtomicBool,
     /// Whether this node may have been restored with the registry, and so have forgotten its vows.
     pub(crate) abstains: AtomicBool,
 }
@@ -110,6 +112,7 @@ impl RestoreGuard {
             vowing: Mutex::default(),
             archived: Mutex::default(),
             started_with: Some(map.clone()).into(),
+            has_checker_failed: AtomicBool::new(false),
             lacks_majority: AtomicBool::new(false),
             has_confirmed_catalog: AtomicBool::new(false),
             abstains: AtomicBool::new(false),

@@ -7,6 +7,7 @@
 //! have seen more can tell. Both checks are costly, so one node makes them for the whole cluster.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use cairn_map::{Landmark, Map, NodeId, Presence, Rule};
@@ -36,17 +37,31 @@ impl RestoreGuard {
 
     async fn have_registry_checked(self: Arc<Self>) -> Option<Arc<Map>> {
         let node = &self.node;
-        let answer = match checker(&node.map()).filter(|&it| it != node.id) {
-            // It may have to finish a check that began before it was asked.
-            Some(it) => node.ask_within(patience(node) * 3, it, Question::CheckRegistry).await,
-            None => None,
-        };
+        let mut answer = None;
+        if let Some(checker) = checker(&node.map()).filter(|&it| it != node.id) {
+            let asked = self.clone().ask_checker(checker);
+            match self.has_checker_failed.load(SeqCst) {
+                true => node.env.runtime.spawn(asked.map(drop).boxed()),
+                false => answer = asked.await,
+            }
+        }
         let checked = match answer {
-            Some(Answer::Shape(checked)) => checked,
-            _ => self.check_registry().await?,
+            Some(checked) => checked,
+            None => self.check_registry().await?,
         };
         // This node may know better than the checker, and be out of its reach.
         node.refresh().await.ok().filter(|map| map.has_passed(checked))
+    }
+
+    async fn ask_checker(self: Arc<Self>, checker: NodeId) -> Option<Landmark> {
+        // It may have to finish a check that began before it was asked.
+        let limit = patience(&self.node) * 3;
+        let checked = match self.node.ask_within(limit, checker, Question::CheckRegistry).await {
+            Some(Answer::Shape(checked)) => Some(checked),
+            _ => None,
+        };
+        self.has_checker_failed.store(checked.is_none(), SeqCst);
+        checked
     }
 
     /// Where the log was at some time during this call, unless there is a sign that it has gone back.
