@@ -45,7 +45,9 @@ Now a checker that has failed is not waited for until it answers again, and a pa
 In a profile of one of three nodes on `thumbnails`, 34 of 2,651 samples (1.3%) had settling on their stack. That leaves out the sending of its messages.
 
 By reading, its lookups cause no seek while the index fits its cache: the keys are in the memtable, or in leaves that were cached as they were written. Its `flush` only waits for earlier writes.
-It does read the whole index, in the background, if slices still differ after four comparisons. Only a start, a split or an overflow of unsettled keys enters slices. Nothing limits how often overflows may cause that.
+With a cache that is too small they do seek. A random run with hard disks and no cache showed worse: the peers' answers came after the time limit, so the keys never settled and were asked about for ever.
+A peer now answers for as many keys as it has had time for, and is asked again for the rest.
+Settling does read the whole index, in the background, if slices still differ after four comparisons. Only a start, a split or an overflow of unsettled keys enters slices. Nothing limits how often overflows may cause that.
 
 ## What held on real processes
 

@@ -23,6 +23,8 @@ use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
 const PEERS_AT_ONCE: usize = 16;
+/// A peer that is short of time answers for so many entries.
+const LOOKUPS_AT_LEAST: usize = 8;
 /// Digests also differ while a write is on its way. The index is read for the keys of those slices
 /// only after so many comparisons.
 const COMPARISONS: u32 = 4;
@@ -192,7 +194,8 @@ impl Host {
             };
             let is_level = self.node.catch_up(held.finished_at.epoch).await
                 && self.node.peek_map().has_passed(held.finished_at);
-            (is_level && held.entries.len() == page.len()).then_some(())?;
+            let is_progress = (page.len().min(1)..=page.len()).contains(&held.entries.len());
+            (is_level && is_progress).then_some(())?;
             has_keys.extend(held.entries);
             differing.extend(held.differing);
         }
@@ -254,9 +257,16 @@ impl Host {
             differing = self.compare(disk, partition_count, roots).await?;
             disk.finish_writes().await?;
         }
-        let entries = disk.has_each(entries).await?;
+        // Each lookup may take a seek. An answer that came too late would have them all repeated.
+        let (end, mut found) = (self.node.now() + self.upkeep.peer_timeout / 4, Vec::new());
+        for some in entries.chunks(LOOKUPS_AT_LEAST) {
+            found.extend(disk.has_each(some).await?);
+            if self.node.now() >= end {
+                break;
+            }
+        }
         let map = self.node.peek_map();
-        let held = Held { differing, entries, finished_at: map.landmark(map.epoch()) };
+        let held = Held { differing, entries: found, finished_at: map.landmark(map.epoch()) };
         map.has_passed(under).then_some(held).ok_or(Refusal::Unreachable)
     }
 

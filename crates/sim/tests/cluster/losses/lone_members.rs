@@ -6,7 +6,7 @@ use cairn_cluster::{ListQuery, Operation};
 use cairn_map::{NodeId, Presence, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{now, sleep};
-use cairn_sim::cluster::machinery::{Message, REGISTRY};
+use cairn_sim::cluster::machinery::{Message, REGISTRY, Timing};
 use cairn_sim::cluster::{Layout, WINDOW_BYTES, ms, until};
 
 use crate::stage::*;
@@ -421,4 +421,27 @@ fn lone_reads_stay_right_while_the_partition_is_written_split_and_moved() {
         });
         assert!(counters.get("lone_reads") > 0);
     }
+}
+
+/// Each lookup takes a seek, so those of one page take longer than a peer is waited for.
+#[test]
+fn keys_settle_though_the_peers_look_them_up_slowly() {
+    let uncached_hard_disks = |layout: &mut Layout| {
+        layout.timing = Timing::Hdd;
+        (layout.store.index_cache_bytes, layout.config.cache_bytes) = (0, 0);
+    };
+    holds_with(uncached_hard_disks, async |stage| {
+        let unsettled = stage.network.hold(|it: &Message| (it.text)().starts_with("Holds"));
+        for number in 0..100 {
+            stage.client(WRITER).put(&format!("{number:02}"), 10).await.expect("all are well");
+        }
+        for node in [A, B] {
+            let replica = stage.machine(node).replicas().remove(0);
+            stage.machine(node).perform(move |_| replica.store.checkpoint()).await;
+        }
+        drop(unsettled);
+        sleep(ms(20_000)).await;
+        let _cut = stage.cut(READER, [A, B]);
+        expect_served(&stage, READER, "99").await
+    });
 }
