@@ -70,6 +70,7 @@ that passed all its tests could still lose data.
 | [What real clients found](s3-real-clients.md) | Five faults that the frontend's own tests had missed. Real clients now run with the tests. |
 | [Ignoring what S3 ignores](ignoring-what-s3-ignores.md) | The guard now refuses only what S3 would do, and conditions, checksums, locks and encryption. Ceph's s3-tests went from 1 to 240 of 249. |
 | [Attacking the front door](attacking-the-front-door.md) | An independent check of the new guard, date marks and tags on buckets. An outage, a wrong answer and five misread requests, all mended. |
+| [Versioning through S3](versioning-through-s3.md) | Only an owner destroys an old version, and old versions are never public. A check of rights in the frontend alone lost a race with suspending. |
 | [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
 | [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |
 | [Who gives way](who-gives-way.md) | When a port runs short, it closes the connections that have waited longest and whose owners hold most. **Later** requests were made to wait for that memory, and read buffers were charged. |
@@ -142,6 +143,9 @@ Only the first three entries were measured with the present rules for safety, or
 | [Faults on real processes](faults-on-real-processes.md) | Each test has its own network namespace, and keys that the load cannot repair by overwriting. |
 | [Faults on separate machines](faults-on-separate-machines.md) | 32 million operations on 150 machines were linearizable through a power cut, a lost machine and a network partition. |
 | [Why the rebuild tests seemed to hang](why-the-rebuild-tests-seemed-to-hang.md) | The oracle read a disk's whole past for each entry, and the tests ran 700 simulations at once. |
+| [A register for each version](a-register-for-each-version.md) | A get reads the highest register of a name as if it were one key, so versions cost a put or a get no further call, flush or read. |
+| [Checking versions in the simulator](checking-versions-in-the-simulator.md) | Each name is held to a stack of versions, and each of 17 rules has a scene. It found a wrong `IsLatest`, and a bucket that could not be removed. |
+| [Attacking versions](attacking-versions.md) | No version was lost under faults. A listing could repeat versions, and a request with a held-back body could outlast its right or its mode. |
 | [A table of key kinds](a-table-of-key-kinds.md) | One grid says how the protocol treats each kind, and a key of an unknown kind holds its disk. |
 | [A home for a bucket's settings](a-home-for-bucket-settings.md) | After a restore each setting is either off or has its last value, which every disk keeps. |
 | [Types for hidden state](types-for-hidden-state.md) | Notes are entries with a typed value, converted in place. A claim's fields are in an extension. Disk format 4. |

@@ -45,8 +45,8 @@ impl QuorumRead<'_> {
         let (route, holding) = (&self.calls.route, self.tally.holding(seat));
         let (id, disk) = (route.partition, route.disks[seat].disk);
         let is_fit = self.was_asked_under(&map, seat);
+        let entry = holding.map(|it| (self.calls.register_of(key, it.version).clone(), it.version));
         let confirmed = async {
-            let entry = holding.map(|stat| (key.clone(), stat.version));
             if !is_fit || coordinator.are_committed(&map, disk, entry.as_slice()).await? == [false]
             {
                 return Err(Refusal::Unreachable);
