@@ -20,13 +20,13 @@ use fake::{FakeStore, Flaw};
 #[command(no_binary_name = true)]
 enum Command {
     Bench(Box<BenchArgs>),
-    Verify(VerifyArgs),
+    Verify(Box<VerifyArgs>),
 }
 
 fn run(line: &str) -> anyhow::Result<ExitCode> {
     match Command::parse_from(line.split_whitespace()) {
         Command::Bench(args) => cairn_bench::bench(*args),
-        Command::Verify(args) => cairn_bench::verify(args, |_| {}),
+        Command::Verify(args) => cairn_bench::verify(*args, |_| {}),
     }
 }
 
