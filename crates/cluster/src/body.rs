@@ -26,6 +26,10 @@ use crate::{ByteRange, Config, Error, Instant, Node};
 
 /// How many windows are asked for before they are needed.
 const READ_AHEAD: usize = 2;
+/// The same from a disk that seeks, while memory is plentiful. It reads so many with one seek.
+const LONG_READ_AHEAD: usize = 5;
+/// Memory for bodies is plentiful while less than one part in so many is in use.
+const PLENTY_SHARE: u64 = 4;
 /// A shorter body is not worth a change of source, which wastes what was read ahead.
 const LONG_WINDOWS: u64 = READ_AHEAD as u64 + 1;
 /// How often in a call's time limit a late source has to show that it is merely busy.
@@ -64,6 +68,10 @@ struct Source {
     seat: Seat,
     lease: LeaseId,
     flights: VecDeque<MaybeDone<BoxFuture<'static, Response>>>,
+    /// How many of those there may be.
+    most_flights: usize,
+    /// Its disk is known to seek.
+    seeks: bool,
     /// What follows `flights`.
     unasked: Range<u64>,
     /// The lease is renewed until this is dropped.
@@ -118,10 +126,11 @@ impl Body {
 
     /// Goes on from what the replica in `seat` has opened. Gives the metadata.
     pub(crate) fn start(&mut self, route: Route, seat: Seat, contents: Contents) -> Bytes {
-        let lease = contents.lease;
+        let Contents { lease, seeks, .. } = contents;
         let metadata = self.accept(contents);
         self.source =
             lease.map(|lease| Box::new(Source::new(&self.node, route, seat, lease, self.unread())));
+        self.source.iter_mut().for_each(|source| source.seeks = seeks);
         metadata
     }
 
@@ -137,8 +146,23 @@ impl Body {
             let bytes = most.min(self.unread.end - self.unread.start);
             self.node.admit_body(bytes)?;
             self.node.charge(self.share.insert(self.node.transfers.share()), bytes)?;
+            self.reserve_long_runs();
         }
         Ok(())
+    }
+
+    /// Reads further ahead from a hard disk, unless that memory might soon be missed.
+    fn reserve_long_runs(&mut self) {
+        if cairn_store::knob("ahead", 1) == 0 { return; }
+        let (transfers, window_bytes) = (&self.node.transfers, self.node.config.window_bytes);
+        let most = (LONG_READ_AHEAD as u64 + 1) * window_bytes;
+        if let (Some(source), Some(share)) = (&mut self.source, &mut self.share)
+            && source.seeks
+            && transfers.used() < transfers.limit() / PLENTY_SHARE
+            && share.grow_to(most.min(self.unread.end - self.unread.start))
+        {
+            source.most_flights = LONG_READ_AHEAD;
+        }
     }
 
     /// Fetches the rest of a range that ends in the first window. No standby holds such a short
@@ -579,6 +603,8 @@ impl Source {
             seat,
             lease,
             flights: VecDeque::new(),
+            most_flights: READ_AHEAD,
+            seeks: false,
             unasked,
             renewal: None,
         }
@@ -603,7 +629,7 @@ impl Source {
     }
 
     fn read_ahead(&mut self, context: &mut Context<'_>) {
-        while self.flights.len() < READ_AHEAD && !self.unasked.is_empty() {
+        while self.flights.len() < self.most_flights && !self.unasked.is_empty() {
             let range = self.node.config.first_window(&self.unasked);
             self.unasked.start = range.end;
             let read = self.node.ask(&self.route, self.seat, Op::Read { lease: self.lease, range });

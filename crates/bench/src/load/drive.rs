@@ -141,7 +141,7 @@ impl Driver {
         work: impl AsyncFn(usize, Rc<Worker>) -> Result<()> + Sync,
     ) -> Result<()> {
         let on_thread = |thread: usize| {
-            let seed = scramble(self.seed) ^ scramble(phase << 32 | thread as u64);
+            let seed = scramble(self.seed + u64::from(std::process::id())) ^ scramble(phase << 32 | thread as u64);
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
             let tasks = LocalSet::new();
             tasks

@@ -166,6 +166,9 @@ fn run(args: &BenchArgs) -> Result<Report> {
         };
         (loaded, watcher.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
     });
+    if let Ok(path) = std::env::var("POPULATION") {
+        std::fs::write(path, (0..run.population.len()).map(|it| format!("{}\n", run.population.key_at(it))).collect::<String>())?;
+    }
     loaded?;
 
     if !args.keep {

@@ -52,6 +52,11 @@ impl Read {
 impl Population {
     /// Every rank has the same key in every run, and must be written before it is read.
     pub fn new(objects: u64) -> Self {
+        if let Ok(text) = std::fs::read_to_string(std::env::var("POPULATION").unwrap_or_default()) {
+            let keys: Vec<u64> = text.lines().map(|it| it.parse().unwrap()).collect();
+            let ranks = keys.iter().map(|&key| Mutex::new(Object { key, ..Object::default() })).collect();
+            return Self { ranks, next_key: AtomicU64::new(keys.iter().max().unwrap() + 1000) };
+        }
         let ranks = (1..=objects).map(|key| Mutex::new(Object { key, ..Object::default() }));
         Self { ranks: ranks.collect(), next_key: AtomicU64::new(objects + 1) }
     }

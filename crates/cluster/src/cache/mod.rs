@@ -25,6 +25,15 @@ const HOT_HITS: u32 = 256;
 /// What an entry costs beside its key and bytes.
 const ENTRY_BYTES: u64 = 320;
 
+/// Why a node is offered an object.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Role {
+    /// Gets of the key look for it here.
+    Home,
+    /// The key's home is offered it too.
+    Spare,
+}
+
 /// One window of one version of an object.
 #[derive(Debug)]
 pub(crate) struct Entry {
@@ -36,6 +45,7 @@ pub(crate) struct Entry {
     hits: AtomicU32,
     /// What it takes of the cache.
     bytes: u64,
+    role: Role,
 }
 
 impl Entry {
@@ -48,6 +58,7 @@ impl Entry {
             lease: None,
             hot: false,
             cached: true,
+            seeks: false,
         })
     }
 
@@ -107,7 +118,7 @@ impl Cache {
         let (slot, shard) = self.slot(key, range.start);
         let mut shard = shard.write();
         shard.count_miss(slot);
-        Self::keep(&mut shard, slot, key, stat, metadata, window, compact);
+        Self::keep(&mut shard, (slot, Role::Home), key, stat, metadata, window, compact);
     }
 
     /// Memory for holding on to a body that is being streamed, unless it is too long to be offered.
@@ -120,9 +131,9 @@ impl Cache {
         self.slot(key, 0).1.read().has_room_to_spare()
     }
 
-    /// Keeps a body that has just been put. New objects are the likeliest to be read, and the first
-    /// read would go to the disk. Until then it displaces only what is not being read either.
-    pub fn offer(&self, key: &[u8], stat: Stat, metadata: &Bytes, body: &[Block]) {
+    /// Keeps a whole body that has just been put, or read from another node's disk, if it is worth
+    /// the room. This counts as no use.
+    pub fn offer(&self, key: &[u8], stat: Stat, metadata: &Bytes, body: &[Block], role: Role) {
         // A body of one block came in a buffer of its own size.
         let retain = if body.len() == 1 { <[Block]>::to_vec } else { compact };
         let mut rest = Window { offset: 0, blocks: body.to_vec() };
@@ -134,13 +145,13 @@ impl Cache {
             }
             let (slot, shard) = self.slot(key, window.offset);
             let metadata = (window.offset == 0).then_some(metadata);
-            Self::keep(&mut shard.write(), slot, key, stat, metadata, &window, retain);
+            Self::keep(&mut shard.write(), (slot, role), key, stat, metadata, &window, retain);
         }
     }
 
     fn keep(
         shard: &mut Shard,
-        slot: u64,
+        (slot, role): (u64, Role),
         key: &[u8],
         stat: Stat,
         metadata: Option<&Bytes>,
@@ -149,7 +160,7 @@ impl Cache {
     ) {
         let labels = key.len() + metadata.map_or(0, Bytes::len);
         let bytes = ENTRY_BYTES + labels as u64 + length(&window.blocks);
-        if shard.admit(slot, bytes) {
+        if shard.admit(slot, bytes, role) {
             let entry = Entry {
                 key: key.into(),
                 stat,
@@ -157,6 +168,7 @@ impl Cache {
                 window: Window { offset: window.offset, blocks: retain(&window.blocks) },
                 hits: AtomicU32::new(0),
                 bytes,
+                role,
             };
             shard.insert(slot, Arc::new(entry));
         }

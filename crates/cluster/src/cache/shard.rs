@@ -9,10 +9,12 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use indexmap::IndexMap;
 
-use super::Entry;
+use super::{Entry, Role};
 
 /// A hard disk transfers about this much in the time of a seek.
 const SEEK_BYTES: u64 = 1 << 20;
+/// A hit on a spare copy saves a transfer and no seek, and is worth one part in so many.
+const SPARE_DISCOUNT: u64 = 16;
 /// Counts are halved after this many misses for each entry.
 const MISSES_PER_HALVING: usize = 4;
 /// Each victim is the least valuable of this many.
@@ -63,15 +65,15 @@ impl Shard {
     }
 
     pub fn would_admit(&mut self, slot: u64, bytes: u64) -> bool {
-        let worth = self.worth(slot, bytes);
+        let worth = self.worth(slot, bytes, Role::Home);
         self.used_bytes + bytes <= self.capacity_bytes
             || self.victim().is_some_and(|(lesser, _)| lesser < worth)
     }
 
-    /// Makes room for an entry of `bytes` if it is worth it. Of two unused, the newer is.
-    pub fn admit(&mut self, slot: u64, bytes: u64) -> bool {
+    /// Makes room for an entry of `bytes` if it is worth it. Of two unused of a size, the newer is.
+    pub fn admit(&mut self, slot: u64, bytes: u64, role: Role) -> bool {
         self.remove(slot);
-        let worth = self.worth(slot, bytes).max(1);
+        let worth = self.worth(slot, bytes, role) + u64::from(self.uses(slot) == 0);
         while self.used_bytes + bytes > self.capacity_bytes {
             match self.victim() {
                 Some((lesser, victim)) if lesser < worth && bytes <= self.capacity_bytes => {
@@ -102,10 +104,16 @@ impl Shard {
         first.load(Relaxed).min(second.load(Relaxed))
     }
 
-    /// The first use counts for half: most of what is read once is not read again.
-    fn worth(&self, slot: u64, bytes: u64) -> u64 {
-        let half_uses = (2 * u64::from(self.uses(slot))).saturating_sub(1);
-        half_uses * 16 * (SEEK_BYTES + bytes) / bytes
+    /// The first use counts for half: most of what is read once is not read again. No use counts for
+    /// a quarter, or one large put would push out a hundred small objects that are as likely to be read.
+    fn worth(&self, slot: u64, bytes: u64, role: Role) -> u64 {
+        let uses = u64::from(self.uses(slot));
+        let quarter_uses = match role {
+            _ if cairn_store::knob("prior", 1) == 0 => (4 * uses).saturating_sub(2),
+            Role::Home => (4 * uses).saturating_sub(2).max(1),
+            Role::Spare => 4 * uses / SPARE_DISCOUNT,
+        };
+        quarter_uses * 8 * (SEEK_BYTES + bytes) / bytes
     }
 
     fn victim(&mut self) -> Option<(u64, u64)> {
@@ -113,7 +121,7 @@ impl Shard {
         self.hand = (self.hand + SAMPLE).checked_rem(count)?;
         let sample =
             (self.hand..self.hand + SAMPLE).filter_map(|at| self.entries.get_index(at % count));
-        sample.map(|(&slot, entry)| (self.worth(slot, entry.bytes), slot)).min()
+        sample.map(|(&slot, entry)| (self.worth(slot, entry.bytes, entry.role), slot)).min()
     }
 
     /// Halves every count now and then, so that what was once popular does not stay for ever.
@@ -180,7 +188,7 @@ mod tests {
         let body = vec![Block::new(vec![0; 4 * KIB as usize].into())];
         let mut kept = 0;
         for name in (0..1000).map(|nth| format!("new{nth}")) {
-            cache.offer(name.as_bytes(), stat, &Default::default(), &body);
+            cache.offer(name.as_bytes(), stat, &Default::default(), &body, super::Role::Home);
             let (slot, shard) = cache.slot(name.as_bytes(), 0);
             kept += usize::from(shard.read().get(slot).is_some());
         }

@@ -4,9 +4,11 @@
 //! quotes its wait instead of reading, and the reader chooses again with that knowledge. The quote
 //! includes the seek, so of three heads the nearest tends to get the read.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::tuning::{NEGLIGIBLE_WAIT, SEEK_WEIGHT, WORTH_CACHING};
+use crate::message::SMALL_LANE_BYTES;
 
 /// How good a source a replica is likely to be, best first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,11 +60,18 @@ pub fn choose<T: Copy>(
 
 /// What a replica quotes, if its disk has so much `queued` and its head is a `seek` from the object.
 pub fn quote(queued: Duration, seek: Duration) -> Duration {
-    queued + seek * SEEK_WEIGHT
+    queued + seek * cairn_store::knob("seek", SEEK_WEIGHT.into()) as u32
 }
 
 /// Whether a replica whose cache would keep what it reads should do so despite its queue. What is
 /// read elsewhere is not cached, and so will be missed again.
 pub fn is_worth_caching(queued: Duration, max_wait: Duration) -> bool {
     queued <= max_wait + WORTH_CACHING
+}
+
+/// Whether a get of `range` that passes a key's busy home by sends it the bytes afterwards, for its
+/// cache. Such a get need not wait there, and costs only one seek however often it is repeated.
+pub fn is_sent_home(range: &Range<u64>, size_bytes: u64) -> bool {
+    cairn_store::knob("fill", 1) == 1 &&
+    *range == (0..size_bytes) && size_bytes <= SMALL_LANE_BYTES
 }

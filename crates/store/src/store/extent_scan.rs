@@ -190,9 +190,9 @@ impl Store {
     /// A hard disk reclaims in longer stretches, to seek less, unless they would go ahead of
     /// clients.
     fn stretch_bytes(&self, purpose: Purpose) -> u32 {
-        let long = purpose == Purpose::Gc
+        let long = (purpose == Purpose::Gc || crate::knob("longscrub", 0) == 1)
             && self.medium.scheduler.seeks()
-            && self.background_priority() == Priority::Background;
+            && self.scan_priority(purpose) == Priority::Background;
         self.medium.geometry.scan_bytes() * if long { 2 } else { 1 }
     }
 

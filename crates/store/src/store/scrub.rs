@@ -36,6 +36,8 @@ pub struct Scrub {
     /// What the read of the index that is in flight covers.
     index_read: Vec<(RunId, Side, Mirrored)>,
     allowance_bytes: u64,
+    /// What a hard disk's last stretch took beyond that. The next request pays for it.
+    owed_bytes: u64,
     /// What this pass has verified.
     done_bytes: u64,
     replies: Vec<Reply<bool>>,
@@ -62,7 +64,9 @@ impl Store {
     /// Verifies about `bytes` more. Says whether that ended a pass.
     pub fn scrub(&mut self, bytes: u64) -> Outcome<bool> {
         self.when_running(|store, reply| {
-            store.scrub.allowance_bytes = store.scrub.allowance_bytes.saturating_add(bytes);
+            let repaid = bytes.min(store.scrub.owed_bytes);
+            store.scrub.owed_bytes -= repaid;
+            store.scrub.allowance_bytes = store.scrub.allowance_bytes.saturating_add(bytes - repaid);
             store.scrub.replies.push(reply);
         })
     }
@@ -120,6 +124,9 @@ impl Store {
     }
 
     fn spend(&mut self, bytes: u32) {
+        if self.medium.scheduler.seeks() && crate::knob("owed", 1) == 1 {
+            self.scrub.owed_bytes += u64::from(bytes).saturating_sub(self.scrub.allowance_bytes);
+        }
         self.scrub.allowance_bytes = self.scrub.allowance_bytes.saturating_sub(bytes.into());
         self.scrub.done_bytes += u64::from(bytes);
         self.scrub.unsaved_bytes += u64::from(bytes);
