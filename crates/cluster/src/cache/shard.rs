@@ -140,7 +140,7 @@ mod tests {
 
     use cairn_store::{Block, Stat, Version};
 
-    use crate::cache::Cache;
+    use crate::cache::{Cache, Role};
     use crate::message::Window;
 
     const KIB: u64 = 1024;
@@ -188,12 +188,41 @@ mod tests {
         let body = vec![Block::new(vec![0; 4 * KIB as usize].into())];
         let mut kept = 0;
         for name in (0..1000).map(|nth| format!("new{nth}")) {
-            cache.offer(name.as_bytes(), stat, &Default::default(), &body, super::Role::Home);
+            cache.offer(name.as_bytes(), stat, &Default::default(), &body, Role::Home);
             let (slot, shard) = cache.slot(name.as_bytes(), 0);
             kept += usize::from(shard.read().get(slot).is_some());
         }
         assert!(kept > 100, "{kept}");
         assert!(read_thumbnails(&cache, "old") >= 195);
+    }
+
+    /// Offers `count` objects, and gives their names.
+    fn put(cache: &Cache, album: &str, count: usize, bytes: u64, role: Role) -> Vec<String> {
+        let stat = Stat { version: Version::default(), object: None };
+        let body = vec![Block::new(vec![0; KIB as usize].into()); (bytes / KIB) as usize];
+        let names = (0..count).map(|nth| format!("{album}{nth}"));
+        let offer = |name: &String| cache.offer(name.as_bytes(), stat, &Default::default(), &body, role);
+        names.inspect(offer).collect()
+    }
+
+    fn count_kept(cache: &Cache, names: &[String]) -> usize {
+        names.iter().filter(|name| cache.get(name.as_bytes(), 0).is_some()).count()
+    }
+
+    #[test]
+    fn large_puts_displace_no_small_ones_though_none_has_been_read() {
+        let cache = Cache::new(1024 * KIB, 1024 * KIB);
+        let small = put(&cache, "small", 200, 4 * KIB, Role::Home);
+        put(&cache, "large", 10, 512 * KIB, Role::Home);
+        assert_eq!(count_kept(&cache, &small), 200);
+    }
+
+    #[test]
+    fn spare_copies_give_way_to_larger_objects_that_are_at_home() {
+        let cache = Cache::new(1024 * KIB, 1024 * KIB);
+        put(&cache, "spare", 200, 4 * KIB, Role::Spare);
+        let own = put(&cache, "own", 12, 64 * KIB, Role::Home);
+        assert_eq!(count_kept(&cache, &own), 12);
     }
 
     #[test]

@@ -45,6 +45,11 @@ impl<'a> StragglerWait<'a> {
         Self { coordinator, deadlines, is_recording: false }
     }
 
+    /// What is waited for is the commit of a streamed body.
+    pub fn allow_for_body(&mut self, quorum_took: Duration, deadline: Instant) {
+        self.deadlines.allow_for_body(&self.coordinator.node.config, quorum_took, deadline);
+    }
+
     /// The next answer, or `None` if the caller should look again at who is `lacking`.
     ///
     /// Once a record is made the request starts over under it, so that the members which hold the

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::tuning::STRAGGLER_SHARE;
+use super::tuning::{BODY_SPREAD, STRAGGLER_SHARE};
 use crate::{Config, Instant};
 
 /// For the wait that begins when a quorum has a version.
@@ -31,6 +31,14 @@ impl StragglerDeadlines {
         let from = now + quorum_took.min(2 * limit) + backlog_wait * 2;
         let record = deadline.min(from + limit + config.quorum_timeout / 5);
         Self { suspect: record.min(from + limit / 4), healthy: record.min(from + limit), record }
+    }
+
+    /// Gives a healthy replica longer for a streamed body. Each hard disk writes that when it has the
+    /// time, so they finish far apart. Where the quorum was quick, as on flash, little is added.
+    pub fn allow_for_body(&mut self, config: &Config, quorum_took: Duration, deadline: Instant) {
+        if cairn_store::knob("patient", 1) == 0 { return; }
+        let more = (quorum_took.min(config.behind_after) * BODY_SPREAD).min(deadline - self.record);
+        (self.healthy, self.record) = (self.healthy + more, self.record + more);
     }
 }
 

@@ -109,6 +109,9 @@ pub const FAST_WINDOW: Duration = ms(100);
 /// A straggler may cause this share of a put's time. Healthy hard disks under uneven load differ in
 /// speed several times over, and leaving one behind costs far more than waiting for it.
 pub const STRAGGLER_SHARE: f64 = 0.75;
+/// The last member may take so many times longer than the quorum to commit a streamed body. Less would
+/// record healthy hard disks as behind, and more would hold up large puts when a disk hangs.
+pub const BODY_SPREAD: u32 = 8;
 
 // Throttles on background work.
 

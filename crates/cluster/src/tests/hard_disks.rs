@@ -8,7 +8,7 @@ use cairn_store::{Block, Version};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
-use super::stage::{SEEK, Stage, WINDOW, body, timed};
+use super::stage::{SEEK, Stage, WINDOW, body, drain, timed};
 use super::world::Fate;
 use crate::message::{Content, Op, Source};
 use crate::{Config, key};
@@ -48,6 +48,67 @@ async fn a_get_reads_from_whichever_disk_is_free_or_soonest_will_be() {
     for (busy, best) in [([1, 2], 3), ([1, 3], 2), ([2, 3], 1)] {
         assert_eq!(sources(&stage, &busy).await, [best]);
         assert_eq!(sources(&stage, &[&busy[..], &busy, &[best]].concat()).await, [best]);
+    }
+}
+
+/// A stage on which no cache has "k", and the disk that gets of it ask first.
+async fn uncached() -> (Stage, u32) {
+    let stage = hard_disks(CACHE_BYTES).await;
+    stage.put("other", &body(2, 100)).await.unwrap();
+    let (home, key) = (stage.reader_of("k").await, key::object(&stage.bucket, "k").unwrap());
+    stage.nodes.iter().for_each(|it| _ = it.node.cache.remove(&key, |_| true));
+    (stage, home)
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_read_elsewhere_as_its_home_is_busy_is_cached_at_its_home() {
+    let (stage, home) = uncached().await;
+    let read_from = sources(&stage, &[home, home]).await;
+    assert!(!read_from.is_empty() && !read_from.contains(&home), "{read_from:?}");
+    let reads = || [1, 2, 3].map(|disk| stage.store(disk).stats().io.reads);
+    let before = reads();
+    assert_eq!(stage.get("k").await, Ok(body(1, 100)));
+    assert_eq!(reads(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_home_caches_only_the_very_value_that_its_disk_has() {
+    let (stage, home) = uncached().await;
+    let (node, key) = (&stage.client.node, key::object(&stage.bucket, "k").unwrap());
+    let route = node.route(&key).unwrap();
+    let seat = route.seat_of(cairn_map::DiskId(home)).unwrap();
+    let (own, other) = (stage.stat(home, "k").await.unwrap(), stage.stat(home, "other").await.unwrap());
+    for (stat, bytes, is_kept) in [(other, 100, false), (own, 99, false), (own, 100, true)] {
+        let (stat, blocks) = (Box::new(stat), vec![Block::new(body(1, bytes))]);
+        let op = Op::Cache { key: key.clone(), stat, metadata: Bytes::new(), blocks };
+        assert_eq!(node.ask(&route, seat, op).await.is_ok(), is_kept);
+        assert_eq!(stage.nodes[home as usize - 1].node.cache.get(&key, 0).is_some(), is_kept);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_get_from_a_hard_disk_reserves_five_windows_ahead_unless_memory_is_short() {
+    let stage = hard_disks(0).await;
+    stage.put("long", &body(2, 8 * WINDOW)).await.unwrap();
+    let transfers = &stage.client.node.transfers;
+    for (taken_bytes, windows) in [(0, 5), (transfers.limit() / 2, 2)] {
+        let _taken = transfers.take(taken_bytes);
+        stage.calls("").await;
+        let get = stage.client.get(&stage.bucket, "long", crate::ByteRange::ALL.into());
+        let mut object = get.await.unwrap();
+        assert_eq!(transfers.used() - taken_bytes, (windows + 1) * WINDOW as u64);
+        assert_eq!(drain(&mut object.body).await, Ok(body(2, 8 * WINDOW)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_member_may_be_later_with_a_streamed_body_than_with_a_small_put() {
+    for (bytes, delay_ms, records) in [(2 * WINDOW, 500, 0), (2 * WINDOW, 3000, 1), (100, 500, 1)] {
+        let stage = hard_disks(0).await;
+        let late = |disk, ms| (disk, "Commit", Fate::Delayed(Duration::from_millis(ms)));
+        stage.obstruct(&[late(1, 50), late(2, 50), late(3, delay_ms)]);
+        stage.put("new", &body(2, bytes)).await.unwrap();
+        assert_eq!(stage.count("behind_waits"), records, "{bytes} bytes, {delay_ms} ms late");
     }
 }
 
