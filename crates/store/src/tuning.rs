@@ -109,12 +109,7 @@ pub const SLOW_QUEUE_BYTES: u64 = 1 << 20;
 /// A commit should be over this long after its oldest write came, in percent of the latency limit
 /// of a put. The rest is for the network, and for reads that the drive puts first, on the slowest
 /// of three disks. An earlier deadline costs seeks, which gets pay for.
-pub const COMMIT_PERCENTS: RangeInclusive<u32> = 60..=80;
-/// Within that range, the deadline falls by a step after a commit that took more than so many
-/// percent, and regains it over so many that did not. Most puts wait less than their commit's oldest.
-pub const LATE_COMMIT_PERCENT: u32 = 90;
-pub const COMMIT_STEP_PERCENT: u32 = 1;
-pub const TIMELY_PER_LATE: u32 = 100;
+pub const COMMIT_PERCENT: u32 = 78;
 /// A busy disk that has nothing else to do for the moment commits after so many percent.
 pub const GATHER_PERCENT: u32 = 40;
 /// A first read is held back if it could make a commit so many percent late.
@@ -148,6 +143,8 @@ pub const BULK_DEADLINE: Duration = Duration::from_millis(300);
 pub const GC_DEADLINE: Duration = Duration::from_millis(300);
 pub const SCRUB_DEADLINE: Duration = Duration::from_millis(500);
 pub const LAZY_DEADLINE: Duration = Duration::from_millis(600);
+/// On a disk that is out of room, garbage collection's deadlines are so many times shorter.
+pub const ROOM_URGENCY: u32 = 3;
 /// Overdue runs that clients wait for are this far apart, and those of old bodies less, down to this.
 pub const AWAITED_GAP: Duration = Duration::from_millis(120);
 pub const LEAST_BODY_GAP: Duration = Duration::from_millis(60);
@@ -180,7 +177,7 @@ pub const QUIET_TICKS: u8 = 30;
 const _: () = {
     assert!(LEAST_RUNS < MOST_RUNS, "writers would wait for a compaction that is not due");
     assert!(PADDED_MOVES_PER_PUT > 1, "padding would pile up faster than it is collected");
-    assert!(GATHER_PERCENT < *COMMIT_PERCENTS.start() && *COMMIT_PERCENTS.end() + LATE_PERCENT < 100);
+    assert!(GATHER_PERCENT < COMMIT_PERCENT && COMMIT_PERCENT + LATE_PERCENT < 100);
     assert!(READ_BYTES as u64 <= FIRST_RUN_BYTES && FLASH_GAP_BYTES < GAP_BYTES);
     assert!(UPLOAD_BUFFER_BYTES as u64 <= COMMIT_BYTES && SLOW_QUEUE_BYTES < FLASH_QUEUE_BYTES);
     assert!(GC_DEADLINE.as_millis() < LAZY_DEADLINE.as_millis(), "writes could not gather");

@@ -27,7 +27,7 @@ impl Watermarks {
     /// written faster than it can collect, so it keeps far ahead.
     pub(crate) fn for_hard_disk(geometry: &Geometry, min: u32, spare: u32) -> Self {
         let low = min + Self::step(geometry).max(2);
-        let burst = (BURST_BYTES / u64::from(geometry.extent_bytes)) as u32;
+        let burst = (crate::knob("burst", BURST_BYTES) / u64::from(geometry.extent_bytes)) as u32;
         let high = (low + spare / HEADROOM_SHARE).max((low + burst).min(spare * 3 / 4));
         Self { min, throttle: low + THROTTLED_EXTENTS + 1, low, high }
     }

@@ -479,20 +479,3 @@ fn the_wait_quoted_to_a_get_is_for_what_the_drive_has_other_first_reads_and_a_co
     bench.scheduler.elevator.hurry();
     assert!(grows(&bench, false) && grows(&bench, true));
 }
-
-#[test]
-fn commits_go_earlier_once_they_have_been_late_and_later_again_while_they_are_timely() {
-    for policy in POLICIES {
-        let mut bench = Bench::new(policy);
-        let target = |bench: &Bench| bench.scheduler.elevator.target.get();
-        // Short writes show whether the drive caches them.
-        (0..10).for_each(|_| _ = bench.commit(|_| {}));
-        for _ in 0..30 {
-            bench.write(LOG, 20 * MIB, Priority::Foreground);
-            bench.finish();
-        }
-        assert_eq!(target(&bench), ms(60), "{policy:?}");
-        (0..2100).for_each(|_| _ = bench.commit(|_| {}));
-        assert_eq!(target(&bench), ms(80), "{policy:?}");
-    }
-}
