@@ -315,3 +315,17 @@ fn a_rebuilt_registry_knows_of_a_joining_disk_that_has_taken_a_write() {
     let synced = rebuilt.round(A, &[B, C, D]).round(B, &[A, C]).round(C, &[A, B]).round(D, &[B, C]);
     assert_eq!((synced.world.limit(), synced.world.violation()), (None, None));
 }
+
+#[test]
+fn a_member_does_not_settle_a_write_by_a_behind_record_that_a_round_is_clearing() {
+    let story = |omitted| {
+        let story = Story::new(&[Request::Put, Request::Settle, Request::GetAlone], omitted);
+        let asking =
+            story.then([Ask(0, A), Ask(0, B), Store(0, A), Fault(MarkBehind(B)), Ask(1, A)]);
+        asking.then([BeginRound(B)]).round(B, &[C]).then([Store(0, C)])
+    };
+    assert!(story(None).refuses(Ask(1, C)));
+    assert!(story(None).then([Ask(2, A)]).refuses(AnswerAlone(2)));
+    let settled = story(Some(Rule::SettlingInOneEpoch)).then([Ask(1, C), Ask(2, A)]);
+    assert!(!settled.violated && settled.then([AnswerAlone(2)]).violated);
+}

@@ -543,6 +543,8 @@ fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(count: usize) {
         stage.machine(A).crash(Crash::Power);
         let get = stage.client(READER).get(KEY).await;
         assert!(get.is_ok(), "only one node is away, and a get gives {get:?}");
+        let delete = stage.client(WRITER).delete(KEY).await;
+        assert!(delete.is_ok(), "only one node is away, and a delete gives {delete:?}");
         Ok(())
     });
 }
@@ -553,7 +555,7 @@ fn a_full_disk_gets_its_vote_back_after_a_few_deletes_of_absent_keys() {
 }
 
 #[test]
-#[should_panic(expected = "all say: only one node is away, and a get gives Err(Unavailable)")]
+#[should_panic(expected = "all say: only one node is away, and a delete gives Err(Unavailable)")]
 fn known_issue_a_full_disk_gets_no_vote_back_after_many_deletes_of_absent_keys() {
     a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150);
 }
