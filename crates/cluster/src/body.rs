@@ -153,7 +153,6 @@ impl Body {
 
     /// Reads further ahead from a hard disk, unless that memory might soon be missed.
     fn reserve_long_runs(&mut self) {
-        if cairn_store::knob("ahead", 1) == 0 { return; }
         let (transfers, window_bytes) = (&self.node.transfers, self.node.config.window_bytes);
         let most = (LONG_READ_AHEAD as u64 + 1) * window_bytes;
         if let (Some(source), Some(share)) = (&mut self.source, &mut self.share)

@@ -109,7 +109,6 @@ impl Shard {
     fn worth(&self, slot: u64, bytes: u64, role: Role) -> u64 {
         let uses = u64::from(self.uses(slot));
         let quarter_uses = match role {
-            _ if cairn_store::knob("prior", 1) == 0 => (4 * uses).saturating_sub(2),
             Role::Home => (4 * uses).saturating_sub(2).max(1),
             Role::Spare => 4 * uses / SPARE_DISCOUNT,
         };
@@ -201,7 +200,8 @@ mod tests {
         let stat = Stat { version: Version::default(), object: None };
         let body = vec![Block::new(vec![0; KIB as usize].into()); (bytes / KIB) as usize];
         let names = (0..count).map(|nth| format!("{album}{nth}"));
-        let offer = |name: &String| cache.offer(name.as_bytes(), stat, &Default::default(), &body, role);
+        let offer =
+            |name: &String| cache.offer(name.as_bytes(), stat, &Default::default(), &body, role);
         names.inspect(offer).collect()
     }
 

@@ -60,7 +60,7 @@ pub fn choose<T: Copy>(
 
 /// What a replica quotes, if its disk has so much `queued` and its head is a `seek` from the object.
 pub fn quote(queued: Duration, seek: Duration) -> Duration {
-    queued + seek * cairn_store::knob("seek", SEEK_WEIGHT.into()) as u32
+    queued + seek * SEEK_WEIGHT
 }
 
 /// Whether a replica whose cache would keep what it reads should do so despite its queue. What is
@@ -72,6 +72,5 @@ pub fn is_worth_caching(queued: Duration, max_wait: Duration) -> bool {
 /// Whether a get of `range` that passes a key's busy home by sends it the bytes afterwards, for its
 /// cache. Such a get need not wait there, and costs only one seek however often it is repeated.
 pub fn is_sent_home(range: &Range<u64>, size_bytes: u64) -> bool {
-    cairn_store::knob("fill", 1) == 1 &&
     *range == (0..size_bytes) && size_bytes <= SMALL_LANE_BYTES
 }

@@ -36,7 +36,6 @@ impl StragglerDeadlines {
     /// Gives a healthy replica longer for a streamed body. Each hard disk writes that when it has the
     /// time, so they finish far apart. Where the quorum was quick, as on flash, little is added.
     pub fn allow_for_body(&mut self, config: &Config, quorum_took: Duration, deadline: Instant) {
-        if cairn_store::knob("patient", 1) == 0 { return; }
         let more = (quorum_took.min(config.behind_after) * BODY_SPREAD).min(deadline - self.record);
         (self.healthy, self.record) = (self.healthy + more, self.record + more);
     }

@@ -77,7 +77,8 @@ async fn a_home_caches_only_the_very_value_that_its_disk_has() {
     let (node, key) = (&stage.client.node, key::object(&stage.bucket, "k").unwrap());
     let route = node.route(&key).unwrap();
     let seat = route.seat_of(cairn_map::DiskId(home)).unwrap();
-    let (own, other) = (stage.stat(home, "k").await.unwrap(), stage.stat(home, "other").await.unwrap());
+    let (own, other) =
+        (stage.stat(home, "k").await.unwrap(), stage.stat(home, "other").await.unwrap());
     for (stat, bytes, is_kept) in [(other, 100, false), (own, 99, false), (own, 100, true)] {
         let (stat, blocks) = (Box::new(stat), vec![Block::new(body(1, bytes))]);
         let op = Op::Cache { key: key.clone(), stat, metadata: Bytes::new(), blocks };

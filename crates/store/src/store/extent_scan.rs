@@ -163,7 +163,7 @@ impl Store {
         let Some(at) = self.scanner(purpose).at.take() else { return };
         let geometry = self.medium.geometry;
         let mut chunks = Vec::new();
-        let reach_bytes = self.stretch_bytes(purpose);
+        let reach_bytes = self.stretch_bytes();
         if self.medium.extents[at.extent].held_bytes > 0 && purpose == Purpose::Gc {
             let ahead = at..Place { offset: geometry.extent_bytes, ..at };
             chunks.extend(self.holds.chunks().filter(|chunk| ahead.contains(&chunk.place)));
@@ -187,13 +187,9 @@ impl Store {
         self.read_stretch(purpose, all);
     }
 
-    /// A hard disk reclaims in longer stretches, to seek less, unless they would go ahead of
-    /// clients.
-    fn stretch_bytes(&self, purpose: Purpose) -> u32 {
-        let long = (purpose == Purpose::Gc || crate::knob("longscrub", 0) == 1)
-            && self.medium.scheduler.seeks()
-            && self.scan_priority(purpose) == Priority::Background;
-        self.medium.geometry.scan_bytes() * if long { 2 } else { 1 }
+    /// A hard disk is read in longer stretches, to seek less.
+    fn stretch_bytes(&self) -> u32 {
+        self.medium.geometry.scan_bytes() * if self.medium.scheduler.seeks() { 2 } else { 1 }
     }
 
     pub(super) fn handle_scan_read(&mut self, purpose: Purpose, sectors: Option<Sectors>) {

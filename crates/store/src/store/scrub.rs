@@ -66,7 +66,8 @@ impl Store {
         self.when_running(|store, reply| {
             let repaid = bytes.min(store.scrub.owed_bytes);
             store.scrub.owed_bytes -= repaid;
-            store.scrub.allowance_bytes = store.scrub.allowance_bytes.saturating_add(bytes - repaid);
+            store.scrub.allowance_bytes =
+                store.scrub.allowance_bytes.saturating_add(bytes - repaid);
             store.scrub.replies.push(reply);
         })
     }
@@ -124,7 +125,7 @@ impl Store {
     }
 
     fn spend(&mut self, bytes: u32) {
-        if self.medium.scheduler.seeks() && crate::knob("owed", 1) == 1 {
+        if self.medium.scheduler.seeks() {
             self.scrub.owed_bytes += u64::from(bytes).saturating_sub(self.scrub.allowance_bytes);
         }
         self.scrub.allowance_bytes = self.scrub.allowance_bytes.saturating_sub(bytes.into());
