@@ -111,7 +111,7 @@ pub const SLOW_QUEUE_BYTES: u64 = 1 << 20;
 /// A commit should be over this long after its oldest write came, in percent of the latency limit
 /// of a put. The rest is for the network, and for reads that the drive puts first, on the slowest
 /// of three disks. An earlier deadline costs seeks, which gets pay for.
-pub const COMMIT_PERCENT: u32 = 78;
+pub const COMMIT_PERCENT: u32 = 72;
 /// A busy disk that has nothing else to do for the moment commits after so many percent.
 pub const GATHER_PERCENT: u32 = 40;
 /// A first read is held back if it could make a commit so many percent late.
@@ -145,8 +145,9 @@ pub const BULK_DEADLINE: Duration = Duration::from_millis(300);
 pub const GC_DEADLINE: Duration = Duration::from_millis(300);
 pub const SCRUB_DEADLINE: Duration = Duration::from_millis(500);
 pub const LAZY_DEADLINE: Duration = Duration::from_millis(600);
-/// On a disk that is out of room, garbage collection's deadlines are so many times shorter.
-pub const ROOM_URGENCY: u32 = 3;
+/// On a disk that is short of room, garbage collection's deadlines are so many times shorter. It may
+/// then take about a quarter of a busy disk's time.
+pub const ROOM_URGENCY: u32 = 2;
 /// Overdue runs that clients wait for are this far apart, and those of old bodies less, down to this.
 pub const AWAITED_GAP: Duration = Duration::from_millis(120);
 pub const LEAST_BODY_GAP: Duration = Duration::from_millis(60);

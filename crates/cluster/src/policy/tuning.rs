@@ -92,7 +92,7 @@ pub const BACKLOG_HEDGE_FACTOR: u32 = 3;
 /// A wait for a disk that is not worth the calls that it takes to look for a shorter one.
 pub const NEGLIGIBLE_WAIT: Duration = ms(12);
 /// A seek counts so many times in a quote, as every request behind it waits for it too.
-pub const SEEK_WEIGHT: u32 = 4;
+pub const SEEK_WEIGHT: u32 = 2;
 /// How much longer a get waits for the member whose cache would keep what it reads. This trades
 /// the latency of one get for the hit rate of later ones.
 pub const WORTH_CACHING: Duration = ms(15);

@@ -36,7 +36,8 @@ pub struct Scrub {
     /// What the read of the index that is in flight covers.
     index_read: Vec<(RunId, Side, Mirrored)>,
     allowance_bytes: u64,
-    /// What a hard disk's last stretch took beyond that. The next request pays for it.
+    /// What a hard disk's last stretch took beyond that. The next request pays for it, or the
+    /// long stretches would outrun the pace.
     owed_bytes: u64,
     /// What this pass has verified.
     done_bytes: u64,

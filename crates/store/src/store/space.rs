@@ -250,8 +250,12 @@ impl Store {
     }
 
     /// Background work is a client's work too, once a client is waiting for the room that it makes.
+    /// A hard disk must not let it come to that. Its bodies would go to the log, which makes room
+    /// dearer still. So it hurries once half of its headroom is gone.
     pub(super) fn background_priority(&self) -> Priority {
-        let short = self.medium.extents.free_count() <= self.reserve_for(Need::Chunk);
+        let Watermarks { min, low, high, .. } = self.watermarks();
+        let short =
+            self.medium.extents.free_count() <= if self.seeks() { low.midpoint(high) } else { min };
         if short { Priority::Bulk } else { Priority::Background }
     }
 

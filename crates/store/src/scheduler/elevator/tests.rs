@@ -479,3 +479,16 @@ fn the_wait_quoted_to_a_get_is_for_what_the_drive_has_other_first_reads_and_a_co
     bench.scheduler.elevator.hurry();
     assert!(grows(&bench, false) && grows(&bench, true));
 }
+
+#[test]
+fn a_disk_that_is_short_of_room_collects_sooner_and_not_behind_its_long_gets() {
+    let gets_before = |priority| {
+        let mut bench = Bench::new(WritePolicy::WriteThrough);
+        (1..=100).for_each(|nth| bench.read(scattered(nth), SECTOR, Priority::Bulk, Activity::Get));
+        bench.read(0, SECTOR, priority, Activity::Gc);
+        bench.finish();
+        bench.starts().iter().position(|&start| start == 0).unwrap()
+    };
+    let (short, ample) = (gets_before(Priority::Bulk), gets_before(Priority::Background));
+    assert!(short < ample && ample < 100, "{short}, {ample}");
+}
