@@ -1,9 +1,6 @@
 # An elevator with deadlines
 
-**Status: built and simulated, and not yet fit to release.** Nothing here has run on real processes, on `tools/platter` or on a drive. [What remains](#what-remains) is at the end.
-
-**This code is not in the main line's files.** Its commits are in the history, joined by a merge that took none of their changes, so merging them again does nothing.
-To take it up, apply `git diff c2c2824e 65d62dc5` with `git apply --3way`, and then what [small extents](bodies-in-small-extents.md) gained after 07af5569. The paths below are that commit's.
+This entry is as of 65d62dc5, before the code joined the main line or had run on real processes. [What came of that](hard-disks-on-real-processes.md) has its own entry.
 
 The old elevator gave a hard disk one run at a time, and committed in fixed turns. So each request paid a whole seek and half a turn of the platter, and commits took 40% of a busy disk.
 An earlier study showed with a prototype what to do instead. This is that design without its switches, and with timings that are learnt.
