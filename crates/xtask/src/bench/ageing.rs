@@ -14,6 +14,9 @@ const ROUND_SECONDS: u32 = 5;
 /// Free room is steady when the last rounds left it within so many percent of the disks.
 const STEADY_PERCENT: f64 = 1.0;
 const STEADY_ROUNDS: usize = 3;
+const MOST_ROUNDS: usize = 8;
+/// Disks with no timing keep up with so many times the rate that is to be measured.
+const HASTE: usize = 3;
 /// A fill that is so near, in percent of the disks, is left alone.
 const NEAR_PERCENT: f64 = 0.2;
 
@@ -46,25 +49,32 @@ impl<'a> Stock<'a> {
         )
     }
 
-    /// Runs the workload at full speed, for `least` turnovers of the spare room and then until free
-    /// room is steady. At twice as many it gives up, and says so.
-    pub fn age(&mut self, cluster: &Cluster, least: f64) -> Result<Vec<Verdict>> {
-        let (began, mut turnovers, mut free) = (Instant::now(), 0.0, Vec::new());
-        while turnovers < least || (turnovers < 2.0 * least && !is_steady(&free)) {
-            let options = self.options(cluster);
-            let round = format!("{options} --clients 16 --warmup 0s --duration {ROUND_SECONDS}s");
-            let speed = cluster.measure(&round)?.figure("/megabytes_written_per_second");
-            ensure!(speed > 0.0, "the disks took no put, after {turnovers:.1} turnovers");
-            turnovers += self.setting.turnovers(speed * f64::from(ROUND_SECONDS));
-            let metrics = self.once_whole(cluster)?;
-            free.push(self.setting.percent_free(&metrics));
-            self.aim(1.0, &metrics);
+    /// Runs the workload at full speed for `least` turnovers of the spare room. That leaves any disk
+    /// without free extents, so it goes on at a few times `rate` until free room is steady.
+    pub fn age(&self, cluster: &Cluster, least: f64, rate: usize) -> Result<Vec<Verdict>> {
+        let (began, mut turnovers) = (Instant::now(), 0.0);
+        while turnovers < least {
+            self.round(cluster, "--clients 16", &mut turnovers)?;
         }
-        let (seconds, last) = (began.elapsed().as_secs(), free.len().saturating_sub(6));
+        let (pace, mut free) = (format!("--rate {}", HASTE * rate), Vec::new());
+        while free.len() < MOST_ROUNDS && !is_steady(&free) {
+            free.push(self.round(cluster, &pace, &mut turnovers)?);
+        }
+        let seconds = began.elapsed().as_secs();
         Ok(vec![
             Verdict::figure("aged, in turnovers", format!("{turnovers:.1} in {seconds} s")),
-            Verdict::new("% free by then: steady", series(&free[last..]), is_steady(&free)),
+            Verdict::new("% free by then: steady", series(&free), is_steady(&free)),
         ])
+    }
+
+    /// Adds to `turnovers`, and returns the percentage that is then free.
+    fn round(&self, cluster: &Cluster, pace: &str, turnovers: &mut f64) -> Result<f64> {
+        let options = self.options(cluster);
+        let load = format!("{options} {pace} --warmup 0s --duration {ROUND_SECONDS}s");
+        let speed = cluster.measure(&load)?.figure("/megabytes_written_per_second");
+        ensure!(speed > 0.0, "the disks took no put, after {turnovers:.1} turnovers");
+        *turnovers += self.setting.turnovers(speed * f64::from(ROUND_SECONDS));
+        Ok(self.setting.percent_free(&self.once_whole(cluster)?))
     }
 
     /// Has the next load keep as many objects as make a `share` of the fill.

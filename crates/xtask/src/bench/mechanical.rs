@@ -47,7 +47,7 @@ pub struct Setting {
     #[arg(long, conflicts_with = "disk_gib")]
     like_16tb: bool,
     /// First write over the spare room at least so many times, with no timing.
-    #[arg(long, default_value_t = 4.0)]
+    #[arg(long, default_value_t = 3.0)]
     age_turnovers: f64,
     /// How long each rate runs before it is measured.
     #[arg(long, default_value_t = 30)]
@@ -82,8 +82,9 @@ pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
     )?;
     let by_node: Vec<_> = platters.devices.chunks(setting.disks).collect();
     let cluster = rig.cluster_in_memory(&setting.dev_options(), &by_node)?;
-    let mut stock = Stock::fill(setting, &cluster)?;
-    let mut verdicts = stock.age(&cluster, setting.age_turnovers)?;
+    let stock = Stock::fill(setting, &cluster)?;
+    let mut verdicts =
+        stock.age(&cluster, setting.age_turnovers, setting.rate[0] * setting.all_disks())?;
     platters.start_timing()?;
     for &rate in &setting.rate {
         verdicts.extend(setting.measure(&cluster, &stock, rate, |time| watch(&platters, time))?);
@@ -94,8 +95,9 @@ pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
 pub fn on_the_model(rig: &Rig) -> Result<Vec<Verdict>> {
     let setting = &rig.setting;
     let mut cluster = rig.cluster_in_memory(&setting.dev_options(), &[])?;
-    let mut stock = Stock::fill(setting, &cluster)?;
-    let mut verdicts = stock.age(&cluster, setting.age_turnovers)?;
+    let stock = Stock::fill(setting, &cluster)?;
+    let mut verdicts =
+        stock.age(&cluster, setting.age_turnovers, setting.rate[0] * setting.all_disks())?;
     let profile = if setting.write_cache == "on" { "hdd" } else { "hdd-write-through" };
     cluster.reopen(&format!("--disk-profile {profile}"))?;
     let shape = (setting.nodes, setting.disks);

@@ -64,15 +64,15 @@ const FLASH: &[Scenario] = &[
     ("hot-key", overload::hot_key),
 ];
 
-/// These run only if they are named: the first takes an hour, and the others have options.
-const ON_REQUEST: &[Scenario] = &[
-    ("many-objects", many_objects::run),
-    ("platter", mechanical::on_platter),
-    ("hdd-model", mechanical::on_the_model),
-];
+/// This runs only if it is named, as it takes an hour.
+const ON_REQUEST: &[Scenario] = &[("many-objects", many_objects::run)];
+
+/// So do these, as they have options.
+const MECHANICAL: &[Scenario] =
+    &[("platter", mechanical::on_platter), ("hdd-model", mechanical::on_the_model)];
 
 fn names() -> impl Iterator<Item = &'static str> {
-    [AGED, HARD_DISKS, FLASH, ON_REQUEST].into_iter().flatten().map(|(name, _)| *name)
+    [AGED, HARD_DISKS, FLASH, ON_REQUEST, MECHANICAL].into_iter().flatten().map(|(name, _)| *name)
 }
 
 #[derive(clap::Args)]
@@ -132,6 +132,7 @@ impl Bench {
         broken.extend(sitting.run(FLASH, Lane::Alone));
         if !sitting.options.scenarios.is_empty() {
             broken.extend(sitting.run(ON_REQUEST, Lane::Alone));
+            broken.extend(sitting.run(MECHANICAL, Lane::Ageing));
         }
         let dir = sitting.options.dir.display();
         ensure!(broken.is_empty(), "{} broke; the logs are in {dir}", broken.join(", "));

@@ -25,6 +25,8 @@ pub enum Lane {
     /// All but what is [`Self::Aside`]. Hard disks need few cores to load them.
     Main,
     Aside,
+    /// Alone, with most of the cores for the servers, whose speed decides how long ageing takes.
+    Ageing,
 }
 
 /// The machine, as one scenario has it.
@@ -71,6 +73,7 @@ impl Rig {
         let (data, port, servers, load) = match lane {
             Lane::Alone => (dir.join("data"), options.port, 0..4, 4..8),
             Lane::Main => (dir.join("data"), options.port, 0..4, 4..5),
+            Lane::Ageing => (dir.join("data"), options.port, 0..6, 6..8),
             Lane::Aside => (options.aged_dir.join("cairn-aged"), options.port + 3, 5..7, 7..8),
         };
         Ok(Self {
