@@ -55,15 +55,25 @@ async fn a_get_reads_from_whichever_disk_is_free_or_soonest_will_be() {
 async fn uncached() -> (Stage, u32) {
     let stage = hard_disks(CACHE_BYTES).await;
     stage.put("other", &body(2, 100)).await.unwrap();
-    let (home, key) = (stage.reader_of("k").await, key::object(&stage.bucket, "k").unwrap());
-    stage.nodes.iter().for_each(|it| _ = it.node.cache.remove(&key, |_| true));
+    let home = stage.reader_of("k").await;
+    uncache(&stage);
     (stage, home)
+}
+
+fn uncache(stage: &Stage) {
+    let key = key::object(&stage.bucket, "k").unwrap();
+    stage.nodes.iter().for_each(|it| _ = it.node.cache.remove(&key, |_| true));
 }
 
 #[tokio::test(start_paused = true)]
 async fn what_is_read_elsewhere_as_its_home_is_busy_is_cached_at_its_home() {
     let (stage, home) = uncached().await;
-    let read_from = sources(&stage, &[home, home]).await;
+    // Until their usual speed is known, every read is hedged.
+    let mut read_from = Vec::new();
+    for _ in 0..40 {
+        uncache(&stage);
+        read_from = sources(&stage, &[home, home]).await;
+    }
     assert!(!read_from.is_empty() && !read_from.contains(&home), "{read_from:?}");
     let reads = || [1, 2, 3].map(|disk| stage.store(disk).stats().io.reads);
     let before = reads();

@@ -77,8 +77,11 @@ impl Bench {
 
     fn write(&mut self, offset: u64, bytes: u64, priority: Priority) {
         let data = vec![(offset / MIB) as u8; bytes as usize].into();
-        let activity =
-            if priority == Priority::Foreground { Activity::Commit } else { Activity::Gc };
+        let activity = match priority {
+            Priority::Foreground => Activity::Commit,
+            Priority::Bulk => Activity::Body,
+            Priority::Background => Activity::Gc,
+        };
         let written = self.scheduler.write(offset, data, priority, activity, Dependency::NONE);
         self.scheduler.answer(offset, written);
     }
