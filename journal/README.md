@@ -113,6 +113,9 @@ Only the first three entries were measured with the present rules for safety, or
 | [Large bodies in small extents](bodies-in-small-extents.md) | With a band they hold 142 on full disks, in simulation. **Not yet in the product.** |
 | [An elevator with deadlines](an-elevator-with-deadlines.md) | With those it holds 160 on three seeds, and missed 142 on one, in simulation. |
 | [The new elevator on real processes](hard-disks-on-real-processes.md) | It collapsed at first, for want of room. Collection now hurries sooner, and the cache saves gets over a quarter of their seeks. A learnt commit deadline lost. |
+| [Large bodies in small extents](bodies-in-small-extents.md) | With a band they hold 142 on full disks, in simulation. |
+| [Small extents on small disks](small-extents-on-small-disks.md) | A watermark made a disk of 8 GiB move 1.0 bytes for each byte put. It now moves 0.4, in simulation. |
+| [An elevator with deadlines](an-elevator-with-deadlines.md) | With those it holds 160 on three seeds, and missed 142 on one, in simulation. |
 
 ## Checking
 

@@ -23,6 +23,8 @@ pub struct Orders {
     pub batch_bytes: u32,
     pub window_bytes: u64,
     pub index_cache_bytes: u64,
+    /// Most bodies go to small extents, as large ones do on a hard disk.
+    pub bodies_apart: bool,
     /// The position of an edge to leave out, in [`Edge::ALL`].
     pub omit: Option<usize>,
     /// It is to die after this many I/Os, which may be before it has opened.
