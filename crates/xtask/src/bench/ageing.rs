@@ -33,7 +33,7 @@ impl<'a> Stock<'a> {
         for share in [0.4, 0.9, 1.0, 1.0] {
             let options = stock.options(cluster);
             cluster
-                .measure(&format!("{options} --clients 16 --rate 1 --warmup 0s --duration 1s"))?;
+                .measure(&format!("{options} --clients 96 --rate 1 --warmup 0s --duration 1s"))?;
             stock.aim(share, &stock.once_whole(cluster)?);
         }
         Ok(stock)
@@ -54,7 +54,7 @@ impl<'a> Stock<'a> {
     pub fn age(&self, cluster: &Cluster, least: f64, rate: usize) -> Result<Vec<Verdict>> {
         let (began, mut turnovers) = (Instant::now(), 0.0);
         while turnovers < least {
-            self.round(cluster, "--clients 16", &mut turnovers)?;
+            self.round(cluster, "--clients 32", &mut turnovers)?;
         }
         let (pace, mut free) = (format!("--rate {}", HASTE * rate), Vec::new());
         while free.len() < MOST_ROUNDS && !is_steady(&free) {

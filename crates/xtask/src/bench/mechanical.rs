@@ -49,6 +49,11 @@ pub struct Setting {
     /// First write over the spare room at least so many times, with no timing.
     #[arg(long, default_value_t = 3.0)]
     age_turnovers: f64,
+    // Off by default, as cold caches take minutes to settle. Turn it on to see that the figures
+    // need no `storage.rotational`. See `journal/measuring-full-disks.md`.
+    /// After ageing, restart on platter: with cold caches, and not told that the disks rotate.
+    #[arg(long)]
+    restart: bool,
     /// How long each rate runs before it is measured.
     #[arg(long, default_value_t = 30)]
     settle_seconds: u64,
@@ -81,11 +86,14 @@ pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
         &setting.write_cache,
     )?;
     let by_node: Vec<_> = platters.devices.chunks(setting.disks).collect();
-    let cluster = rig.cluster_in_memory(&setting.dev_options(), &by_node)?;
+    let mut cluster = rig.cluster_in_memory(&setting.dev_options(), &by_node)?;
     let stock = Stock::fill(setting, &cluster)?;
     let mut verdicts =
         stock.age(&cluster, setting.age_turnovers, setting.rate[0] * setting.all_disks())?;
     platters.start_timing()?;
+    if setting.restart {
+        cluster.reopen("--set storage.rotational=false")?;
+    }
     for &rate in &setting.rate {
         verdicts.extend(setting.measure(&cluster, &stock, rate, |time| watch(&platters, time))?);
     }
@@ -178,6 +186,8 @@ impl Setting {
         let mut options = format!(
             "--nodes {nodes} --disks {disks} --disk-size {disk_bytes} --cache-size {cache_bytes}"
         );
+        // Or else disks with no timing are taken for flash, and aged in the layout for flash.
+        options += " --set storage.rotational=true";
         if self.like_16tb {
             options += &format!(" --extent-size {extent_bytes}");
         }
