@@ -61,3 +61,26 @@ On real processes in overload it sat at 60%. Commits are late mostly because the
 - A small get that passes its home by costs one more message, with the bytes. Flash never quotes a wait, and so never sends one.
 - A long get from a hard disk holds 6 MiB, not 3, while under a quarter of the memory for bodies is in use.
 - A streamed put waits up to 1.6 s longer for a member that hangs, until that is recorded as behind.
+
+## A wrong guess: the first real runs measured the old layout
+
+Disks are filled and aged with platter's timing off. The store then takes them for flash, and so writes every body to the log, with no band. That was found late, from the free room after ageing (8.4%) and the lack of holes.
+So the collapses above were of disks in the **old layout**, and say more about taking over such a disk than about the new one. The changes to collection were made for that wrong reason, and did not prevent a fourth collapse at 160.
+Such a disk gave 75/1,720 at 142, and lost room. The remedy for measuring is `--set storage.rotational=true`.
+
+## Where it stands, at abc33418
+
+Simulated, with `--phase 100x40` and then 120 s at each rate. Real: one cluster of three disks of 8 GiB with that setting, 83 to 84% full, 60 s at each rate, a development build, and a machine at a load of about 100 on 32 cores.
+No request failed, no answer was wrong, and platter was late 0.1 times a second.
+
+| | 142 | 160 | 180 | Puts over 1 MiB at 142, p99 | Scrub at 142, MB/s |
+|---|---|---|---|--:|--:|
+| Simulated, seed 1 | 37/87 | 42/90 | 48/91 | 1,413 | 5.6 |
+| Seed 2 | 37/87 | 39/90 | **52**/97 | 939 | 5.6 |
+| Seed 3 | 34/86 | 44/**208** | **57/571** | 775 | 6.3 |
+| Real | 45/**103** | **59/108** | **80/471** | 1,311 | |
+
+At 180 the simulated disk is 98% busy: gets 428 ms, commits 224, bodies 177, collection 121 and scrub 31. The real one was 85% busy at 142, and 96% at 180.
+The roofline assumed 11 commits a second and whole bodies. There are 20, and bodies lay in pieces of 2 MiB, which has [since changed](small-extents-on-small-disks.md).
+
+Not measured: the write cache on, flash, and a lightly loaded disk. A record as behind still makes small puts wait for every body on the disk, which is the likely cause of each put p99 over 200 ms.
