@@ -84,3 +84,8 @@ At 180 the simulated disk is 98% busy: gets 428 ms, commits 224, bodies 177, col
 The roofline assumed 11 commits a second and whole bodies. There are 20, and bodies lay in pieces of 2 MiB, which has [since changed](small-extents-on-small-disks.md).
 
 Not measured: the write cache on, flash, and a lightly loaded disk. A record as behind still makes small puts wait for every body on the disk, which is the likely cause of each put p99 over 200 ms.
+
+## Open: one refusal of promised room
+
+At abc33418, seed 678 of the store's simulator ends with "room was promised and could not be made", on a disk that seeks and has small extents. No data was lost.
+**It was not traced, and is not fixed.** The seed passes since pieces became whole extents, but that changes the run, and proves nothing. 7,500 other seeds passed at abc33418.

@@ -69,11 +69,11 @@ fn uncache(stage: &Stage) {
 async fn what_is_read_elsewhere_as_its_home_is_busy_is_cached_at_its_home() {
     let (stage, home) = uncached().await;
     // Until their usual speed is known, every read is hedged.
-    let mut read_from = Vec::new();
-    for _ in 0..40 {
+    for busy in [[1, 2], [1, 3], [2, 3]].repeat(20) {
+        sources(&stage, &busy).await;
         uncache(&stage);
-        read_from = sources(&stage, &[home, home]).await;
     }
+    let read_from = sources(&stage, &[home]).await;
     assert!(!read_from.is_empty() && !read_from.contains(&home), "{read_from:?}");
     let reads = || [1, 2, 3].map(|disk| stage.store(disk).stats().io.reads);
     let before = reads();
