@@ -77,8 +77,11 @@ impl Bench {
 
     fn write(&mut self, offset: u64, bytes: u64, priority: Priority) {
         let data = vec![(offset / MIB) as u8; bytes as usize].into();
-        let activity =
-            if priority == Priority::Foreground { Activity::Commit } else { Activity::Gc };
+        let activity = match priority {
+            Priority::Foreground => Activity::Commit,
+            Priority::Bulk => Activity::Body,
+            Priority::Background => Activity::Gc,
+        };
         let written = self.scheduler.write(offset, data, priority, activity, Dependency::NONE);
         self.scheduler.answer(offset, written);
     }
@@ -478,4 +481,17 @@ fn the_wait_quoted_to_a_get_is_for_what_the_drive_has_other_first_reads_and_a_co
     assert!(!grows(&bench, false));
     bench.scheduler.elevator.hurry();
     assert!(grows(&bench, false) && grows(&bench, true));
+}
+
+#[test]
+fn a_disk_that_is_short_of_room_collects_sooner_and_not_behind_its_long_gets() {
+    let gets_before = |priority| {
+        let mut bench = Bench::new(WritePolicy::WriteThrough);
+        (1..=100).for_each(|nth| bench.read(scattered(nth), SECTOR, Priority::Bulk, Activity::Get));
+        bench.read(0, SECTOR, priority, Activity::Gc);
+        bench.finish();
+        bench.starts().iter().position(|&start| start == 0).unwrap()
+    };
+    let (short, ample) = (gets_before(Priority::Bulk), gets_before(Priority::Background));
+    assert!(short < ample && ample < 100, "{short}, {ample}");
 }
