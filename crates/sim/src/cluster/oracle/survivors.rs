@@ -1,5 +1,6 @@
 //! With any two nodes away, each key that is settled must be served.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,8 +10,8 @@ use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::Version;
 
 use crate::Violation;
-use crate::cluster::World;
 use crate::cluster::machinery::{Message, dice, executor, trace};
+use crate::cluster::{World, until_nothing};
 
 /// A request may be shed, or meet a new epoch just before its deadline.
 const ATTEMPTS: usize = 3;
@@ -33,19 +34,28 @@ pub async fn demand_settled_keys(world: &Rc<World>) -> Result<(), Violation> {
         return Ok(());
     };
     let settled = names.iter().zip(before).zip(states());
-    let settled = settled.filter(|((_, before), now)| now.is_some() && before == now);
-    let settled = Vec::from_iter(settled.map(|((name, _), _)| name));
+    let settled = settled.filter(|((_, before), now)| before == now);
+    let settled = Vec::from_iter(settled.filter_map(|((name, _), now)| Some((&name[..], now?.1))));
 
     let away: [NodeId; 2] = [first, second];
-    let _held = world.network.hold(move |it: &Message| it.from == reader && away.contains(&it.to));
+    let held = world.network.hold(move |it: &Message| it.from == reader && away.contains(&it.to));
     let client = world.client(reader);
-    let outage = Outage { world, away, since: executor::now() };
-    for name in &settled {
+    let outage =
+        Outage { world, away, since: executor::now(), settled: &settled, owed: RefCell::default() };
+    for &(name, _) in &settled {
         outage.insist(Some(name), async || client.get(name).await.err()).await?;
     }
     if settled.len() == names.len() {
         let query = ListQuery { limit: 1000, ..ListQuery::default() };
         outage.insist(None, async || client.list(query.clone()).await.err()).await?;
+    }
+    drop(held);
+    for name in outage.owed.take() {
+        until_nothing(async || {
+            let error = client.get(name).await.err()?;
+            Some(format!("{name} cannot be read, though all are back: {error}"))
+        })
+        .await?;
     }
     Ok(())
 }
@@ -54,9 +64,12 @@ struct Outage<'a> {
     world: &'a World,
     away: [NodeId; 2],
     since: Duration,
+    settled: &'a [(&'a str, Registers)],
+    /// The names that were rewritten meanwhile, and must be served once it is over.
+    owed: RefCell<Vec<&'a str>>,
 }
 
-impl Outage<'_> {
+impl<'a> Outage<'a> {
     /// `attempt` gets `name`, or lists all names.
     async fn insist(
         &self,
@@ -75,8 +88,21 @@ impl Outage<'_> {
             trace::count("settled reads excused, as a survivor fell behind");
             return Ok(());
         }
+        if let Some(rewritten) = self.rewritten(name) {
+            trace::count("settled reads excused, as a sweep rewrote the key");
+            self.owed.borrow_mut().push(rewritten);
+            return Ok(());
+        }
         let (what, away) = (name.unwrap_or("the listing"), self.away);
         Err(Violation(format!("{what} is settled, but with {away:?} away it gives {errors:?}")))
+    }
+
+    /// A sweep that ends a failed completion writes to its key, which is then no longer settled.
+    fn rewritten(&self, wanted: Option<&str>) -> Option<&'a str> {
+        let mut asked = self.settled.iter().filter(|it| wanted.is_none_or(|name| name == it.0));
+        let found =
+            asked.find(|(name, then)| state(self.world, name).is_none_or(|it| it.1 != *then));
+        found.map(|it| it.0)
     }
 
     /// The two that are away go on with their sweeps, and the third may miss one of those writes.
