@@ -189,3 +189,35 @@ pub fn lose_the_delete_of_a_body_to_rot(seed: u64, omit: Option<Edge>) {
     disk.restart(Crash::Power).unwrap();
     assert!(disk.get(NAME).unwrap().is_none_or(|found| found == body(0, LARGE_BYTES)));
 }
+
+#[test]
+fn slow_copies_on_a_full_hard_disk_leave_room_for_their_records() {
+    let bodies = Bodies { above_bytes: 2_000, ..Bodies::default() };
+    let config = Config { rotational: true, bodies, ..Config::default() };
+    let disk = Fixture::with(Geometry::tiny(64), config, 0);
+    let mut least_free = u32::MAX;
+    for n in 0.. {
+        disk.rig.hold_back(|io| {
+            io.activity == Activity::Gc && matches!(io.command, Command::Write { .. })
+        });
+        let mut put = disk.store.put(header(n, 1), blocks(&body(n, 20_000)));
+        disk.settle();
+        least_free = least_free.min(disk.store.stats().free_extents);
+        // The copies land only once a put cannot do without them.
+        let written = (&mut put).now_or_never().unwrap_or_else(|| {
+            disk.rig.release();
+            disk.wait(put)
+        });
+        if written == Err(Error::Full) {
+            break;
+        }
+        assert_eq!(written, Ok(Written::Applied));
+    }
+    disk.rig.release();
+    let stats = disk.store.stats();
+    assert!(stats.moved_bytes > 0 && stats.refused_after_admission == 0, "{stats:?}");
+    // Puts stop at the watermark. A record may take one more extent, and so may the first copies.
+    let min = stats.watermarks.min;
+    assert!((min - 2..=min).contains(&least_free), "{least_free} were free: {stats:?}");
+    disk.audit();
+}

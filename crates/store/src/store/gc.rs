@@ -154,7 +154,7 @@ impl Store {
         });
         let fitting: Vec<_> = fitting.collect();
         let Some(start) = start.filter(|_| !fitting.is_empty()) else {
-            let room = self.has_room(Need::GcOutput);
+            let room = self.may_take_output_extent();
             let extent = room.then(|| self.medium.extents.allocate(Role::GcOutput)).flatten();
             self.gc.head = extent.map(Place::start_of).or(start);
             return extent.is_some();
@@ -185,6 +185,14 @@ impl Store {
         self.gc.head = Some(start.plus(padded));
         self.stats.moved_bytes += u64::from(bytes);
         true
+    }
+
+    /// The moves that a hard disk has in flight can fill several extents, and free none until they
+    /// are recorded. So further copies wait rather than take the room that those records need.
+    fn may_take_output_extent(&self) -> bool {
+        let is_short = self.medium.extents.free_count() <= self.reserve_for(Need::Record);
+        let awaits_records = is_short && self.seeks() && !self.gc.moves.is_empty();
+        self.has_room(Need::GcOutput) && !awaits_records
     }
 
     /// Points the owners of the oldest move's chunks at their copies, if those are durable. The
