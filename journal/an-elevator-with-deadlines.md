@@ -1,6 +1,6 @@
 # An elevator with deadlines
 
-This entry records the work as it was first built, in simulation only. It has since been merged, and [adapted to small disks](small-extents-on-small-disks.md).
+This entry records the work as it was first built, in simulation only. It has since been merged, [adapted to small disks](small-extents-on-small-disks.md) and [run on real processes](hard-disks-on-real-processes.md).
 
 The old elevator gave a hard disk one run at a time, and committed in fixed turns. So each request paid a whole seek and half a turn of the platter, and commits took 40% of a busy disk.
 An earlier study showed with a prototype what to do instead. This is that design without its switches, and with timings that are learnt.

@@ -4,9 +4,11 @@
 //! quotes its wait instead of reading, and the reader chooses again with that knowledge. The quote
 //! includes the seek, so of three heads the nearest tends to get the read.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use super::tuning::{NEGLIGIBLE_WAIT, SEEK_WEIGHT, WORTH_CACHING};
+use crate::message::SMALL_LANE_BYTES;
 
 /// How good a source a replica is likely to be, best first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,4 +67,10 @@ pub fn quote(queued: Duration, seek: Duration) -> Duration {
 /// read elsewhere is not cached, and so will be missed again.
 pub fn is_worth_caching(queued: Duration, max_wait: Duration) -> bool {
     queued <= max_wait + WORTH_CACHING
+}
+
+/// Whether a get of `range` that passes a key's busy home by sends it the bytes afterwards, for its
+/// cache. Such a get need not wait there, and costs only one seek however often it is repeated.
+pub fn is_sent_home(range: &Range<u64>, size_bytes: u64) -> bool {
+    *range == (0..size_bytes) && size_bytes <= SMALL_LANE_BYTES
 }
