@@ -310,7 +310,7 @@ fn one_node_checks_the_registry_for_all_at_a_bounded_rate() {
                 sleep(ms(5)).await;
             }
         };
-        futures::future::join_all([C, READER, WRITER].map(|it| keep_reading(it))).await;
+        futures::future::join_all([C, READER, WRITER].map(keep_reading)).await;
         // A check asks twice. There are forty a second, after a first burst.
         let [by_c, by_others] = take_counts();
         assert!((20..=200).contains(&by_c), "C made {by_c} calls");
