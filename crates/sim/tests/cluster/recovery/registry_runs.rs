@@ -9,6 +9,7 @@ use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Cut, Files, Layout, Value, ms, until, until_nothing};
 
+use crate::losses::remains::rot_a_leaf_at_a;
 use crate::regressions::rot_at_a;
 use crate::stage::*;
 
@@ -193,6 +194,45 @@ fn nor_do_they_if_the_third_has_only_answered_the_roll_call() {
         drop(uncompared);
         sleep(ms(10_000)).await;
         expect_not(&stage, old).await
+    });
+}
+
+/// A finds a rotten leaf, on most seeds while it serves, and is lost. It can still read the put, once it opens again.
+#[test]
+fn nor_do_they_before_a_third_that_has_just_failed_has_handed_over() {
+    const MARK: &str = "-occurs-in-names";
+    let with_small_leaves = |layout: &mut Layout| {
+        (layout.store.leaf_bytes, layout.store.memtable_bytes) = (256, 500);
+        (layout.config.cache_bytes, layout.store.index_cache_bytes) = (0, 0);
+    };
+    holds_with(with_small_leaves, async |stage| {
+        let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
+        stage.put().await?;
+        for nth in 0..80 {
+            // The first leaf has the disk's notes, without which it would not open.
+            let mark = if nth < 30 { "" } else { MARK };
+            stage.client(WRITER).put(&format!("b{nth:02}{mark}"), 10).await.expect("all are well");
+        }
+        let (new, failing) = (value(&stage).await, stage.disk(A).id);
+        stage.machine(A).stop().await;
+        // A report that is still on its way would give the restore away.
+        [B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        sleep(ms(100)).await;
+        backup.restore(&stage);
+        rot_a_leaf_at_a(&stage, MARK);
+        let uncompared = [B, C].map(|node| stage.hold(node, [A], "Compare"));
+        let loss = stage.hold_change(A, "LoseDisk");
+        start(&stage, FOUNDERS);
+        stage.until_caught(&loss, 1).await?;
+        // So that B and C are quicker than its next opening.
+        let drive = stage.machine(A).drives()[0].clone();
+        drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+        loss.release();
+        until("A is lost", || stage.map().seated(failing).is_lost()).await?;
+        drop(uncompared);
+        expect_not(&stage, old).await?;
+        drive.disk().set_faults(Faults::default());
+        expect_service(&stage, new).await
     });
 }
 
