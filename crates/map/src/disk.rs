@@ -95,6 +95,8 @@ pub struct Disk {
     pub catching_up_since: Option<Epoch>,
     /// When it was last recorded as behind.
     pub fell_behind_at: Epoch,
+    /// When it was last found rolled back; zero if it never was.
+    pub rolled_back_at: Epoch,
 
     /// Those that it is a member of, or is joining.
     pub partitions: PartitionSet,
@@ -130,6 +132,7 @@ impl Disk {
             stopped: None,
             catching_up_since: None,
             fell_behind_at: Epoch(0),
+            rolled_back_at: Epoch(0),
             partitions: PartitionSet::default(),
             unsynced: PartitionSet::default(),
             rolled_back: PartitionSet::default(),

@@ -913,7 +913,7 @@ async fn put_after_a_move(stage: &Stage, losers: &[NodeId], news: News) -> Playe
     let closing = propose(stage, Change::CloseBucket { bucket: bucket.id }).await;
     propose(stage, Change::RemoveBucket { bucket: bucket.id, closing }).await;
     if news == News::AfterASeal {
-        stage_a_later_floor(stage).await;
+        stage_a_later_floor(stage, D).await;
     }
     [A, B, C].into_iter().for_each(|node| stage_a_later_report(stage, node));
     let images = Vec::from_iter(losers.iter().map(|&node| (node, stage.snapshot(node))));
@@ -974,17 +974,45 @@ fn they_keep_that_put_if_its_last_copy_is_on_the_one_that_had_moved_out() {
 
 /// A and B catch up from C before it is found to have gone back, so their partition is never in doubt.
 #[test]
-#[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_they_lose_that_put_if_two_lose_their_copies_before_the_third_is_found_out() {
+fn they_keep_that_put_if_two_lose_their_copies_before_the_third_is_found_out() {
     holds(async |stage| put_after_a_move(&stage, &[A, B], News::WithNoMove).await);
 }
 
-/// As if A and B had settled a seal with D, and were then turned back to where they are.
-async fn stage_a_later_floor(stage: &Stage) {
+/// The same in a bucket that is not removed, where the floor has passed the epoch of the put.
+/// There the two copy it back as they catch up.
+#[test]
+fn they_keep_a_put_below_the_floor_if_two_lose_their_copies() {
+    holds_uncached(async |stage| {
+        stage.until_whole().await?;
+        stage.let_reports_pass().await;
+        let apart = [A, B, C, READER].map(|node| stage.cut(node, [REGISTRY, WRITER]));
+        propose(&stage, Change::Ratify { through: stage.map().epoch() }).await;
+        stage_a_later_floor(&stage, C).await;
+        [A, B, C].into_iter().for_each(|node| stage_a_later_report(&stage, node));
+        let images = [A, B].map(|node| (node, stage.snapshot(node)));
+        let value = stage.client(READER).put("late", 100).await.expect("puts need no registry");
+        sleep(ms(100)).await;
+        for (node, image) in images {
+            stage.roll_back(node, 0, image);
+            stage.machine(node).start();
+        }
+        let unchecked = stage.hold(C, [REGISTRY], "Reports");
+        drop(apart);
+        sleep(stage.layout.config.sweep_every * 2).await;
+        drop(unchecked);
+        sleep(stage.layout.config.sweep_every * 2).await;
+        assert!([A, B, C].iter().all(|&it| stage.disk(it).rolled_back_at > Epoch(0)));
+        assert_eq!(stage.client(READER).get("late").await, Ok(Some(value)));
+        Ok(())
+    });
+}
+
+/// As if A and B had settled a seal with a `third`, and all but D were then turned back to where they are.
+async fn stage_a_later_floor(stage: &Stage, third: NodeId) {
     let (partition, seal) = (PARTITION, stage.map().epoch());
     let began = propose(stage, Change::Seal { partition, seal }).await;
-    for node in [A, B, D] {
-        let peers = [A, B, D].into_iter().filter(|&it| it != node);
+    for node in [A, B, third] {
+        let peers = [A, B, third].into_iter().filter(|&it| it != node);
         let sources = peers.map(|it| stage.disk(it).id).collect();
         let synced = vec![Synced { partition, began, sources, grade: Grade::Synced, seal }];
         let Disk { id: disk, opened_at, stamp, .. } = stage.disk(node);
