@@ -14,8 +14,8 @@ use imbl::{OrdMap, Vector};
 
 use crate::branches::Branches;
 use crate::{
-    Branch, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal, Timeline,
-    Trouble,
+    Branch, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
+    Timeline, Trouble,
 };
 
 impl Branches {
@@ -46,6 +46,18 @@ impl Map {
     /// rebuild is known to have come through `last`. A digest covers all that led up to it.
     pub fn timeline_ending_at(&self, last: Landmark) -> Option<Timeline> {
         self.branches.admitted.iter().find_map(|it| it.timeline.up_to(last))
+    }
+
+    /// The timeline of such a disk, on an operator's word that there has been only one history. That
+    /// counts only once the disk has cast its doubt, and never against what the map knows.
+    pub fn presumed_timeline(&self, disk: DiskId, last: Landmark) -> Option<Timeline> {
+        let admitted = &self.branches.admitted;
+        let is_vouched_for = self.is_never_restored() && self.has_diverged((disk, last.epoch));
+        admitted
+            .front()
+            .filter(|_| is_vouched_for && admitted.len() == 1)?
+            .timeline
+            .presumed_up_to(last)
     }
 
     /// The branch of a disk that has `timeline`, and whose partitions were last `written` then.

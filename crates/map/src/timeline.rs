@@ -52,14 +52,26 @@ impl Timeline {
 
     /// This history up to `landmark`, if a digest shows that it came through that.
     pub(crate) fn up_to(&self, landmark: Landmark) -> Option<Self> {
-        let last = landmark.epoch;
-        self.digest(last).filter(|&it| it == landmark.digest_bits() as u32)?;
+        let is_shown = self.digest(landmark.epoch) == Some(landmark.digest_bits() as u32);
+        is_shown.then(|| self.ending_at(landmark.epoch))
+    }
+
+    /// The same, unless a digest or a skip shows that it did not. `landmark` may lie beyond its end.
+    pub(crate) fn presumed_up_to(&self, landmark: Landmark) -> Option<Self> {
+        let theirs = landmark.digest_bits() as u32;
+        let may_be = theirs == 0 || self.digest(landmark.epoch).is_none_or(|ours| ours == theirs);
+        (may_be && self.skip_over(landmark.epoch).is_none()).then(|| self.ending_at(landmark.epoch))
+    }
+
+    fn ending_at(&self, last: Epoch) -> Self {
         let mut digests: OrdMap<Epoch, DigestBlock> =
             self.digests.range(..=last).map(|(&first, &block)| (first, block)).collect();
-        digests[&Self::block_of(last)][(last.0 % Self::BLOCK_EPOCHS) as usize + 1..].fill(0);
+        if let Some(block) = digests.get_mut(&Self::block_of(last)) {
+            block[(last.0 % Self::BLOCK_EPOCHS) as usize + 1..].fill(0);
+        }
         let skips = self.skips.iter().filter(|it| it.start <= last).cloned().collect();
         let openings = self.openings.clone().into_iter().filter(|(_, it)| it.epoch <= last);
-        Some(Self { last, skips, digests, openings: openings.collect() })
+        Self { last, skips, digests, openings: openings.collect() }
     }
 
     /// The skip that `epoch` lies in, if any.

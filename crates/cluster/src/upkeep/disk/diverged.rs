@@ -5,6 +5,7 @@
 //!
 //! A disk has no timeline if an earlier release wrote it, or if part of its index is lost. It then takes
 //! that of a history which came through its last epoch. If the map knows of none, the disk has diverged.
+//! One of an earlier release can then be admitted on [an operator's word](Map::presumed_timeline).
 
 use std::collections::BTreeMap;
 
@@ -43,7 +44,8 @@ pub(in crate::upkeep) struct Verdict {
 enum Cause {
     BothWrote,
     MissedRollCall,
-    NoTimeline,
+    EarlierRelease,
+    LostTimeline,
 }
 
 /// `None` if what was to be read may have been in a lost leaf of the index.
@@ -89,12 +91,20 @@ impl DiskOpener<'_> {
         if last.epoch >= rebuilt_at || !map.obeys(Rule::OneHistory) {
             return Ok(None);
         }
-        let timeline = unless_lost(DiskVow::timeline(store).await)?.flatten();
-        let timeline = timeline.or_else(|| host.node.map().timeline_ending_at(last));
+        let own = unless_lost(DiskVow::timeline(store).await)?;
+        let is_an_earlier_releases = matches!(own, Some(None));
+        let timeline =
+            own.flatten().or_else(|| host.node.map().timeline_ending_at(last)).or_else(|| {
+                host.node.map().presumed_timeline(label, last).filter(|_| is_an_earlier_releases)
+            });
         let disk = (label, last.epoch);
         // An operator has chosen the other side, so it does not matter who comes first this time.
         let is_given_up = map.has_diverged(disk) && self.member(label, map).is_none();
-        let mut cause = if timeline.is_some() { Cause::BothWrote } else { Cause::NoTimeline };
+        let mut cause = match timeline {
+            Some(_) => Cause::BothWrote,
+            None if is_an_earlier_releases => Cause::EarlierRelease,
+            None => Cause::LostTimeline,
+        };
         if !is_given_up {
             let written = last_written(host, store, timeline.as_ref(), map).await?;
             if let Some(timeline) = timeline {
@@ -112,7 +122,7 @@ impl DiskOpener<'_> {
             self.cast_doubt(disk, written, map).await?;
         }
         match cause {
-            Cause::NoTimeline => {
+            Cause::EarlierRelease | Cause::LostTimeline => {
                 tracing::warn!(path = "disk-without-timeline", "{label} cannot show its history");
             }
             _ => tracing::warn!(path = "disk-diverged", "{label} has served in another history"),
@@ -158,7 +168,7 @@ impl DiskOpener<'_> {
     fn advice(&self, label: DiskId, cause: Cause, map: &Map) -> String {
         let (node, path) = (&self.host.name, &self.spec.path);
         let why = match cause {
-            Cause::NoTimeline => {
+            Cause::EarlierRelease | Cause::LostTimeline => {
                 "the registry was rebuilt, and it cannot show that its writes belong to the same \
                  history, as its index is damaged or it has not opened since the upgrade"
             }
@@ -185,7 +195,12 @@ impl DiskOpener<'_> {
                         ". To keep its side instead, stop the nodes of the other side, run `cairn \
                          admin rebuild-registry --without THEIR,NAMES`, and restart this node"
                     }
-                    Cause::NoTimeline => "",
+                    Cause::EarlierRelease => {
+                        ". If no machine was restored from a backup, keep its data in place instead: run \
+                         `cairn admin never-restored true`, restart each node with such a disk, and \
+                         then run `cairn admin accept-survivors`"
+                    }
+                    Cause::LostTimeline => "",
                 };
                 format!(
                     "{what}. Then run `cairn admin declare-lost {node} {number}`, {end}{instead}"

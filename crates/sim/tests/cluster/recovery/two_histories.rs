@@ -7,7 +7,7 @@ use cairn_bench::history::Condition;
 use cairn_cluster::notes::{self, StampNote, Vow};
 use cairn_cluster::{Error, Operation, OperationError, key};
 use cairn_map::registry::{Call, State};
-use cairn_map::{Change, NodeId, Rule};
+use cairn_map::{Change, Landmark, NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
@@ -714,6 +714,48 @@ fn a_lost_history_undoes_no_put_if_its_disk_has_not_opened_since_the_upgrade() {
     });
 }
 
+async fn put_notes_back(stage: &Stage, node: NodeId, landmark: Landmark) {
+    let machine = stage.machine(node);
+    let put_back = machine.perform(async move |host| {
+        let store = &host.replicas()[0].store;
+        let stamp: StampNote = notes::read(store).await?.expect("it has one");
+        notes::forget::<StampNote>(store, &()).await?;
+        notes::forget::<Vow>(store, &()).await?;
+        notes::write(store, &(), &StampNote { landmark, ..stamp }).await?;
+        notes::write(store, &(), &Vow { landmark, blocks: 0 }).await
+    });
+    put_back.await.expect("it runs").expect("its disk is well");
+}
+
+/// The registry is lost during the upgrade, and every disk has a put from after its last note.
+#[test]
+fn diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored() {
+    holds_uncached(async |stage| {
+        let landmark = stage.registry.backup().head().expect("it has a log").into();
+        pass_epochs(&stage, 50);
+        stage.raise_the_floor().await?;
+        stage.put().await?;
+        let (last, quiet) = (value(&stage).await, [A, B, C].map(|node| stage.isolate(node)));
+        sleep(ms(1000)).await;
+        for node in [A, B, C] {
+            put_notes_back(&stage, node, landmark).await;
+            forget_timeline(&stage, node).await;
+        }
+        drop(quiet);
+        stage.registry.restore(State::default());
+        start(&stage, [A, B, C]);
+        stage.order(REBUILD).await?;
+        until("all have diverged", || diverged(&stage) == [A, B, C]).await?;
+        assert!(stage.client(READER).get(KEY).await.is_err());
+
+        stage.order(Operation::SetNeverRestored(true)).await?;
+        [A, B, C].into_iter().for_each(|node| stage.restart(node));
+        until("all serve", || [A, B, C].into_iter().all(|node| serves(&stage, node))).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        expect_service(&stage, last).await
+    });
+}
+
 /// An earlier release noted no epoch for a put that reached every member, so A's notes are put back to
 /// before it. The restored registry then uses the put's epoch again, and is never rebuilt.
 #[test]
@@ -725,17 +767,9 @@ fn known_issue_a_disk_with_no_timeline_undoes_a_put_if_the_registry_went_back_wi
         pass_epochs(&stage, 50);
         stage.raise_the_floor().await?;
         stage.put().await?;
-        let (machine, quiet) = (stage.machine(A), stage.isolate(A));
+        let quiet = stage.isolate(A);
         sleep(ms(1000)).await;
-        let put_back = machine.perform(async move |host| {
-            let store = &host.replicas()[0].store;
-            let stamp: StampNote = notes::read(store).await?.expect("it has one");
-            notes::forget::<StampNote>(store, &()).await?;
-            notes::forget::<Vow>(store, &()).await?;
-            notes::write(store, &(), &StampNote { landmark, ..stamp }).await?;
-            notes::write(store, &(), &Vow { landmark, blocks: 0 }).await
-        });
-        put_back.await.expect("it runs").expect("its disk is well");
+        put_notes_back(&stage, A, landmark).await;
         forget_timeline(&stage, A).await;
         drop(quiet);
 
