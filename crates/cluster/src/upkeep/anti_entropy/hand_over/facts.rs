@@ -102,7 +102,7 @@ impl HandOver<'_> {
             && map.has_floor_leapt_over(id, Epoch(ours.version.born_in()))
     }
 
-    /// Whether a disk that has left has the salvaged value of a key that is still lost. That keeps its
+    /// Whether a disk that has left has a salvaged value of a key that is still lost. That keeps its
     /// old version, so it may have been set aside after the floor had passed it.
     pub(super) async fn is_wanted_salvage(
         &self,
@@ -110,12 +110,13 @@ impl HandOver<'_> {
         settled: &[Seat],
         (key, ours): &Entry,
     ) -> Result<bool, Refusal> {
-        let is_salvage = Kind::Salvage.is_kind_of(key);
+        let is_salvage = Kind::Salvage.is_kind_of(key) || Kind::Spare.is_kind_of(key);
         if !is_salvage || ours.object.is_none() || self.is_in(route.partition) {
             return Ok(false);
         }
         let seat = *settled.first().ok_or(Refusal::Unreachable)?;
-        let held = self.stat(route, seat, &key::as_kind(key, Kind::Object)).await?;
+        let Some(owner) = key::owner_of_scraps(key) else { return Ok(false) };
+        let held = self.stat(route, seat, &owner).await?;
         Ok(held.is_some_and(|it| it.is_damaged() && it.version > ours.version))
     }
 
