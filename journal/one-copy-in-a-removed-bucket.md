@@ -42,8 +42,8 @@ A change of members hid the put. There is no new message or format. Each part wa
 
 ## Limits
 
-- **One form is still open.** It was a wrong guess that the same three members always fall into doubt. If two are restored once more, and catch up from the third before it has read its report, they do not, and it sweeps the put away (24 seeds of 24).
-  The test is `known_issue_they_lose_that_put_if_two_lose_their_copies_before_the_third_is_found_out`. Not tried: keep in the map when each disk was last rolled back, and count a roll-back of both peers as a reseating.
+- **One form was left open.** It was a wrong guess that the same three members always fall into doubt. If two are restored once more, and catch up from the third before it has read its report, they do not, and it sweeps the put away (24 seeds of 24).
+  It has been [closed since](what-the-fixes-of-restores-left.md).
 - No flush count is kept for a lost disk, so nothing shows that it has gone back. It revives nothing by this rule, or a bucket would return with each disk that missed a delete and was replaced.
   It keeps the object until an operator replaces it, and its advice now says to export it first.
 - A snapshot from after the node's last report is not noticed, which is [a stated limit](../docs/promises.md#where-a-wrong-answer-is-possible).

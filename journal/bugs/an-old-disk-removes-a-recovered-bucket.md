@@ -118,7 +118,7 @@ Both tests also demand that the bucket gives only errors, and can be removed aga
 ## What is left
 
 The put was still lost if at most one present member had it. [A disk that has gone back past a move now revives the bucket by itself](../one-copy-in-a-removed-bucket.md), and that entry has the limits.
-One has a test: `known_issue_they_lose_that_put_if_two_lose_their_copies_before_the_third_is_found_out`.
+A roll-back of all three members [counts as such a move](../what-the-fixes-of-restores-left.md).
 
 Two wider fixes were tried earlier, and undone.
 
