@@ -85,6 +85,24 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::RegistryRuns | Rule::UnvouchedDisks | Rule::UnvouchedSurvivors => return None,
         // The model has no buckets. The simulator's `catalogs` tests miss this.
         Rule::Catalogs => return None,
+        // The model has one register for a name. The simulator's `versions` tests miss these.
+        Rule::ReserveByName
+        | Rule::WriteBackTombstones
+        | Rule::AskDeeper
+        | Rule::SecondLook
+        | Rule::SecondLookAtChangedTags
+        | Rule::ExactHolders
+        | Rule::SettleBeforeDeletes
+        | Rule::SettleBeforeConditions
+        | Rule::RememberEveryPut
+        | Rule::StepFromCurrent
+        | Rule::Nonce
+        | Rule::StepFromModeChange
+        | Rule::ModeBarrier
+        | Rule::NoResendAcrossModes
+        | Rule::VetHandOversByName
+        | Rule::NullIsNotLifted
+        | Rule::VersioningInCatalogs => return None,
     })
 }
 

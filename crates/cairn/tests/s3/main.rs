@@ -6,6 +6,7 @@ mod date_marks;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod rotten_tags;
+mod small_extents;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -104,6 +105,28 @@ fn a_running_cluster_of_8f6f3dc_is_copied_across_as_the_manual_says() {
 #[test]
 fn objects_can_be_tagged() {
     run("tags", &cluster(&[]));
+}
+
+#[test]
+fn a_versioned_bucket_keeps_every_version() {
+    run("versioning", &cluster(&[]));
+}
+
+#[test]
+fn a_key_that_may_write_can_destroy_no_history() {
+    run("version_rights.Rights", &cluster(&[]));
+}
+
+#[test]
+fn a_deleted_folder_is_brought_back_as_the_manual_says() {
+    run("undo.Undo", &cluster(&[]));
+}
+
+#[test]
+fn our_own_commands_and_the_console_understand_versions() {
+    for tests in ["versioned_tools.Tools", "versioned_tools.Export"] {
+        run_with(tests, &cluster(&["--disks", "1"]), &[("CAIRN", cairn().get_program().into())]);
+    }
 }
 
 #[test]

@@ -42,14 +42,14 @@ impl Gate {
         Self { disk, store, node, guard, catalog, vow, noted_flush_count }
     }
 
-    /// Done when `key` may be written. If its bucket has come back after a removal, and the caller can
-    /// know of that, the disk has noted it. A later return fences the caller.
+    /// Done when `key` may be written. If its bucket has come back after a removal or has changed its
+    /// versioning, and the caller can know of that, the disk has noted it. A later change fences the caller.
     pub async fn before_write(&self, key: &[u8], basis: Landmark) -> Result<(), Refusal> {
         let Self { node, catalog, .. } = self;
         if node.peek_map().epoch() < basis.epoch && !Box::pin(node.catch_up(basis.epoch)).await {
             return Err(Refusal::Unreachable);
         }
-        if catalog.may_lack_return(key) {
+        if catalog.may_lack_news(key) {
             let sync = node.env.runtime.within(node.config.quorum_timeout, catalog.sync());
             Box::pin(sync).await.ok_or(Refusal::Unreachable)??;
         }

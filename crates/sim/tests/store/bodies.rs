@@ -10,7 +10,8 @@ use crate::fixture::*;
 const LARGE_BYTES: usize = 7_000;
 
 fn config(placement: Placement) -> Config {
-    let bodies = Bodies { placement, above_bytes: 2_000, small_extent_bytes: 512 };
+    let bodies =
+        Bodies { placement, above_bytes: 2_000, small_extent_bytes: 512, piece_bytes: 8 << 10 };
     Config { bodies, ..Config::default() }
 }
 
@@ -119,6 +120,21 @@ fn a_body_of_short_blocks_is_cut_into_pieces_that_fit_an_extent() {
 }
 
 #[test]
+fn by_default_a_body_that_fits_an_extent_is_one_piece() {
+    let bodies = Bodies { placement: Placement::Apart, above_bytes: 2_000, ..Bodies::default() };
+    let disk = Fixture::with(Geometry::tiny(128), Config { bodies, ..Config::default() }, 0);
+    for (n, bytes) in [(0, 20_000), (1, 100_000)] {
+        assert_eq!(disk.put(n, 1, &body(n, bytes)), Ok(Written::Applied));
+        assert_eq!(disk.get(n), Ok(Some(body(n, bytes))));
+    }
+    (2..5).for_each(|counter| assert_eq!(disk.delete(0, counter), Ok(Written::Applied)));
+    disk.settle();
+    let stats = disk.store.stats();
+    assert_eq!((stats.piece_resets, stats.bodies_sent_to_log), (1, 0));
+    disk.audit();
+}
+
+#[test]
 fn a_disk_that_has_its_bodies_in_the_log_is_taken_over_with_no_copy() {
     let mut disk = disk(Placement::Log);
     put_large(&disk, 0..100, 1);
@@ -138,7 +154,7 @@ fn by_default_only_a_hard_disk_has_small_extents_and_a_band() {
         let disk = Fixture::with(geometry, Config { rotational, ..Config::default() }, 0);
         // The log begins in the first three extents.
         (0..40).for_each(|n| drop(disk.put(n, 1, &body(n, 4_000))));
-        disk.put("large", 1, &body(40, 9_000)).unwrap();
+        disk.put("large", 1, &body(40, 40_000)).unwrap();
         let position = |name| disk.stat(name).unwrap().unwrap().object.unwrap().position;
         ["39", "large"].map(|name| position(name) * 100 / geometry.disk_bytes)
     };
