@@ -1,17 +1,18 @@
 //! Waiting for the seats beyond the quorum, and recording as behind those that take too long.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{Change, DiskId, PartitionId};
+use cairn_map::{BucketId, Change, DiskId, PartitionId};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::calls::{CallEvent, Calls};
 use crate::counters::Event;
+use crate::key::Parsed;
 use crate::message::{Refusal, Response};
 use crate::policy::{Cost, StragglerDeadlines};
 use crate::route::{MAX_SEATS, Seat};
@@ -22,6 +23,13 @@ use crate::{Coordinator, Instant};
 #[derive(Default)]
 pub(super) struct PendingRecords(Mutex<BTreeSet<(DiskId, PartitionId)>>);
 
+/// The names whose claims have lately lost their epoch, each with when that is forgotten.
+///
+/// A member that is recorded as behind begins an epoch to catch up, and a claim must be chosen and
+/// committed within one. So a claim that kept giving up on a slow member would never end.
+#[derive(Default)]
+pub(super) struct InterruptedClaims(Mutex<BTreeMap<(BucketId, Vec<u8>), Instant>>);
+
 /// The seats that a version has yet to reach, each with its refusal if it has given one.
 pub(super) type Lacking = SmallVec<[(Seat, Option<Refusal>); MAX_SEATS]>;
 
@@ -30,6 +38,8 @@ pub(super) struct StragglerWait<'a> {
     coordinator: &'a Arc<Coordinator>,
     deadlines: StragglerDeadlines,
     is_recording: bool,
+    /// That of the whole request, until the wait has been extended.
+    extensible_until: Option<Instant>,
 }
 
 impl<'a> StragglerWait<'a> {
@@ -42,7 +52,7 @@ impl<'a> StragglerWait<'a> {
         let backlog_wait = node.admission.reads.backlog_wait(now);
         let deadlines =
             StragglerDeadlines::new(&node.config, quorum_took, backlog_wait, now, deadline);
-        Self { coordinator, deadlines, is_recording: false }
+        Self { coordinator, deadlines, is_recording: false, extensible_until: Some(deadline) }
     }
 
     /// The next answer, or `None` if the caller should look again at who is `lacking`.
@@ -75,6 +85,10 @@ impl<'a> StragglerWait<'a> {
             return Err(Refusal::Unreachable);
         }
         if is_refused || now >= healthy || lacking.iter().any(|it| is_suspect(calls, it.0)) {
+            let may_answer = !is_refused && !lacking.iter().any(|it| calls.is_tripped(it.0));
+            if may_answer && self.extend_for_claim(key) {
+                return Ok(None);
+            }
             self.record(calls, lacking);
         }
         let alarm = if self.is_recording { record } else { healthy };
@@ -83,6 +97,22 @@ impl<'a> StragglerWait<'a> {
             Either::Left((event, _)) => answer(event),
             Either::Right(_) => None,
         })
+    }
+
+    /// Gives the stragglers a quarter of the timeout more, once, if a claim on `key` has been interrupted.
+    fn extend_for_claim(&mut self, key: &[u8]) -> bool {
+        let (node, now) = (&self.coordinator.node, self.coordinator.node.now());
+        let extra = node.config.quorum_timeout / 4;
+        let is_due = |&deadline: &Instant| {
+            let claims = self.coordinator.interrupted_claims.0.lock();
+            let until = Parsed::of(key).and_then(|it| claims.get(&(it.bucket, it.name.into())));
+            // There must still be time to record them.
+            until.is_some_and(|&until| now < until) && now + 2 * extra <= deadline
+        };
+        let Some(deadline) = self.extensible_until.take().filter(is_due) else { return false };
+        let zero = Duration::ZERO;
+        self.deadlines = StragglerDeadlines::new(&node.config, zero, zero, now + extra, deadline);
+        true
     }
 
     fn record(&mut self, calls: &Calls, lacking: &Lacking) {
@@ -112,6 +142,14 @@ fn answer(event: CallEvent) -> Option<(Seat, Response)> {
 }
 
 impl Coordinator {
+    /// Notes that a claim on `key` has had to take a ballot in a later epoch.
+    pub(super) fn note_interrupted_claim(&self, key: &[u8]) {
+        let (now, mut claims) = (self.node.now(), self.interrupted_claims.0.lock());
+        claims.retain(|_, until| now < *until);
+        let until = now + 2 * self.node.config.quorum_timeout;
+        claims.extend(Parsed::of(key).map(|it| ((it.bucket, it.name.into()), until)));
+    }
+
     /// Starts recording that `disk` is behind. The caller watches the map for the outcome.
     fn record_behind(self: &Arc<Self>, disk: DiskId, partition: PartitionId) {
         if !self.pending_records.0.lock().insert((disk, partition)) {

@@ -12,11 +12,16 @@ use crate::losses::accepted_losses::{destroy_the_members, offer_drives};
 
 /// Plays `scene` before any floor has risen. Below one, other rules would decide.
 fn holds_above_the_floor(scene: impl AsyncFn(&Stage) -> Played + Copy + Sync + 'static) {
-    holds_once_enabled(async move |stage: Stage| {
+    let with_late_seals = |layout: &mut Layout| {
+        with_versions(layout);
+        layout.upkeep.seal_every = ms(25_000);
+    };
+    let checked = async move |stage: Stage| {
         scene(&stage).await?;
         assert_eq!(stage.map().partition(PARTITION).expect("it has one").floor.0, 0);
         Ok(())
-    });
+    };
+    holds_with(with_late_seals, enabled(checked));
 }
 
 /// Gives a backup of what the members have. They are destroyed, and that is accepted.
