@@ -53,6 +53,17 @@ Both were found by reading the first build, and the scenes in `versions/late_dis
 The random runs found one more, in the code and not the design. A page of a listing that began within a name compared ids to find the latest version. So it could mark an old null version as the latest, if
 that was being replaced (`swarm`, one seed in 304). It now compares positions.
 
+## Claims that never ended
+
+A delete by id is the first delete that must be a claim, so the simulator's last phase now needs claims to succeed. In about one run of 300 one did not, for 120 s. That run (`cluster`, seed 538426668259462) had
+`behind_after` at 1 ms, a timeout of 500 ms, a seal each second, and disks of up to 100 ms.
+
+- The claim recorded a slow member as behind. That member began an epoch to catch up, which ended the ballot. Now a name whose claim has lost its epoch waits a quarter of the timeout for a member that is up. With this alone, the seed was still stuck.
+- The delete of an absent null version expired with each rise of the floor, and so did each tombstone that took its place. In a bucket with versions, a tombstone's claim no longer expires.
+- A delete by id gets a fresh timeout after its first interruption. The seed passes with this and the last change, which were not tried apart.
+
+A claim still needs one epoch that lasts as long as it does, and turns are still not fair.
+
 ## Smaller choices
 
 - **A bit in the kind, and not three more kinds.** `Kind::Version` is 16, and that bit says that a position follows the name. A version's salvaged value, spares and scraps are then of the kinds that an object's are, and their code is unchanged.

@@ -158,7 +158,10 @@ impl Proposer<'_> {
             let is_given_up = write.version.is_disputed()
                 && (self.coordinator.node.peek_map())
                     .precedes_accepted_doubt(route.partition, Epoch(write.version.epoch));
-            let may_expire = is_absent && !is_given_up;
+            // A delete by id brings nothing back if it is written again, and hides no later write. Were it
+            // to expire, so could each tombstone that took its place, for as long as floors rose.
+            let is_removal = write.object.is_none() && route.versioning.has_versions();
+            let may_expire = is_absent && !is_given_up && !is_removal;
             if holding
                 .is_some_and(|stat| stat.version >= Version { born: Birth::MIN, ..write.version })
             {

@@ -143,7 +143,6 @@ impl Coordinator {
         let Some(below) = self.version_to_remove(&finding, proposer.ballot) else {
             return Ok(None);
         };
-        proposer.rests_on_absence = found.is_none() && id == VersionId::Null;
         let _turn = self.turn_to_delete(null).await?;
         let purpose = if found.is_some() { EntryFor::Ending } else { EntryFor::Absence };
         let freed_bytes = async { Ok(found.map_or(0, |it| it.size_bytes)) };
