@@ -139,11 +139,13 @@ pub enum Rule {
     NullIsNotLifted,
     /// A disk flushes a bucket's mode of versioning before it takes a write in that mode.
     VersioningInCatalogs,
+    /// One member does not answer alone if a node in reach has seen more than the registry has.
+    LoneReadsHearTheNodes,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 65] = [
+    pub const ALL: [Self; 66] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -209,5 +211,6 @@ impl Rule {
         Self::VetHandOversByName,
         Self::NullIsNotLifted,
         Self::VersioningInCatalogs,
+        Self::LoneReadsHearTheNodes,
     ];
 }

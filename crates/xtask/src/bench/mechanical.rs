@@ -47,8 +47,13 @@ pub struct Setting {
     #[arg(long, conflicts_with = "disk_gib")]
     like_16tb: bool,
     /// First write over the spare room at least so many times, with no timing.
-    #[arg(long, default_value_t = 4.0)]
+    #[arg(long, default_value_t = 3.0)]
     age_turnovers: f64,
+    // Off by default, as cold caches take minutes to settle. Turn it on to see that the figures
+    // need no `storage.rotational`. See `journal/measuring-full-disks.md`.
+    /// After ageing, restart on platter: with cold caches, and not told that the disks rotate.
+    #[arg(long)]
+    restart: bool,
     /// How long each rate runs before it is measured.
     #[arg(long, default_value_t = 30)]
     settle_seconds: u64,
@@ -81,10 +86,14 @@ pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
         &setting.write_cache,
     )?;
     let by_node: Vec<_> = platters.devices.chunks(setting.disks).collect();
-    let cluster = rig.cluster_in_memory(&setting.dev_options(), &by_node)?;
-    let mut stock = Stock::fill(setting, &cluster)?;
-    let mut verdicts = stock.age(&cluster, setting.age_turnovers)?;
+    let mut cluster = rig.cluster_in_memory(&setting.dev_options(), &by_node)?;
+    let stock = Stock::fill(setting, &cluster)?;
+    let mut verdicts =
+        stock.age(&cluster, setting.age_turnovers, setting.rate[0] * setting.all_disks())?;
     platters.start_timing()?;
+    if setting.restart {
+        cluster.reopen("--set storage.rotational=false")?;
+    }
     for &rate in &setting.rate {
         verdicts.extend(setting.measure(&cluster, &stock, rate, |time| watch(&platters, time))?);
     }
@@ -94,8 +103,9 @@ pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
 pub fn on_the_model(rig: &Rig) -> Result<Vec<Verdict>> {
     let setting = &rig.setting;
     let mut cluster = rig.cluster_in_memory(&setting.dev_options(), &[])?;
-    let mut stock = Stock::fill(setting, &cluster)?;
-    let mut verdicts = stock.age(&cluster, setting.age_turnovers)?;
+    let stock = Stock::fill(setting, &cluster)?;
+    let mut verdicts =
+        stock.age(&cluster, setting.age_turnovers, setting.rate[0] * setting.all_disks())?;
     let profile = if setting.write_cache == "on" { "hdd" } else { "hdd-write-through" };
     cluster.reopen(&format!("--disk-profile {profile}"))?;
     let shape = (setting.nodes, setting.disks);
@@ -176,6 +186,8 @@ impl Setting {
         let mut options = format!(
             "--nodes {nodes} --disks {disks} --disk-size {disk_bytes} --cache-size {cache_bytes}"
         );
+        // Or else disks with no timing are taken for flash, and aged in the layout for flash.
+        options += " --set storage.rotational=true";
         if self.like_16tb {
             options += &format!(" --extent-size {extent_bytes}");
         }
