@@ -200,12 +200,14 @@ fn check_across_lost_modes(
 }
 
 /// Whether, between two times, the registry was lost, and each drive has died or lost all that it had
-/// flushed since the first.
+/// flushed since the first. One that was blank or not yet added until that loss had nothing to lose.
 fn has_all_gone_back(world: &World, since: Duration, until: Duration) -> bool {
     let has_gone_back = |drive: &Drive| {
         let states = drive.between(since, until);
         let flushes = |it: &Contents| it.outline().opened.map(|it| it.flush_count);
-        states[1..].iter().any(|it| it.by_fault && flushes(it) <= flushes(&states[0]))
+        let first_use = states.iter().find(|it| flushes(it).is_some());
+        first_use.is_none_or(|it| world.registry.was_lost(since, it.since))
+            || states[1..].iter().any(|it| it.by_fault && flushes(it) <= flushes(&states[0]))
     };
     since < until
         && world.registry.was_lost(since, until)
