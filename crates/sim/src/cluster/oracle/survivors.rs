@@ -10,11 +10,14 @@ use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::Version;
 
 use crate::Violation;
-use crate::cluster::machinery::{Message, dice, executor, trace};
+use crate::cluster::machinery::{Message, Timing, dice, executor, trace};
 use crate::cluster::{World, until_nothing};
 
 /// A request may be shed, or meet a new epoch just before its deadline.
 const ATTEMPTS: usize = 3;
+
+/// Time for several passes of settling on slow drives, where one may take most of a second.
+const SLOW_PASSES: Duration = Duration::from_secs(10);
 
 type Openings = Vec<(DiskId, Epoch)>;
 
@@ -22,14 +25,40 @@ type Openings = Vec<(DiskId, Epoch)>;
 /// node reach two others. The history checks the answers.
 pub async fn demand_settled_keys(world: &Rc<World>) -> Result<(), Violation> {
     tracing::info!("FINALE: one copy of each settled key must be enough");
+    let (wait, mut nodes) = (world.layout.upkeep.seal_every * 2, Vec::new());
+    let outcome = demand_after(world, wait, &mut nodes).await;
+    if outcome.is_ok() || !has_slow_passes(world) {
+        return outcome;
+    }
+    trace::count("settled reads tried again, as the drives are slow");
+    demand_after(world, wait + SLOW_PASSES, &mut nodes).await
+}
+
+/// Two periods are enough only if a pass of settling is much shorter than one, as each seal voids the
+/// pass that it meets. Periods here are a few seconds at most.
+fn has_slow_passes(world: &World) -> bool {
+    match world.layout.timing {
+        Timing::Random(longest) => longest >= Duration::from_millis(100),
+        timing => matches!(timing, Timing::Hdd),
+    }
+}
+
+/// `nodes` begins with the reader and the two that are away. They are drawn if it is empty.
+async fn demand_after(
+    world: &Rc<World>,
+    wait: Duration,
+    nodes: &mut Vec<NodeId>,
+) -> Result<(), Violation> {
     let names = world.names();
     let states = || Vec::from_iter(names.iter().map(|name| state(world, name)));
     let before = states();
-    executor::sleep(world.layout.upkeep.seal_every * 2).await;
+    executor::sleep(wait).await;
 
-    let running = world.machines().into_iter().filter(|it| it.host().is_some());
-    let mut nodes = Vec::from_iter(running.map(|it| it.id));
-    nodes.sort_by_cached_key(|_| dice::bits());
+    if nodes.is_empty() {
+        let running = world.machines().into_iter().filter(|it| it.host().is_some());
+        nodes.extend(running.map(|it| it.id));
+        nodes.sort_by_cached_key(|_| dice::bits());
+    }
     let (&[reader, first, second, ..], true) = (&nodes[..], is_at_rest(world)) else {
         return Ok(());
     };
