@@ -140,6 +140,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [What the store's oracle excused](what-the-stores-oracle-excused.md) | Each error now needs its cause. That uncovered two ways in which passing read errors lost data. |
 | [Attacking the rule for two histories](attacking-histories.md) | A second rebuild made an innocent disk diverge, and a running hand-over escaped the rule. |
 | [Attacking the store](attacking-the-store.md) | Forged disks found panics and a hang. Real kills found nothing. |
+| [Attacking small extents](attacking-small-extents.md) | Kills, rot and full disks lost nothing. Copies in flight could take the room of their own records, which is fixed. |
 | [Fifteen planted bugs](fifteen-planted-bugs.md) | The tests caught eight. Each of the other seven now has a test. |
 | [Checking histories](checking-histories.md) | Porcupine judges, after all that cannot change the verdict is left out. Its leniency to failed writes was **later** [ended](checking-conditional-writes.md). |
 | [Checking conditional writes](checking-conditional-writes.md) | Those histories need a search of our own, which agreed with Porcupine on 2 million. |

@@ -85,7 +85,7 @@ The roofline assumed 11 commits a second and whole bodies. There are 20, and bod
 
 Not measured: the write cache on, flash, and a lightly loaded disk. A record as behind still makes small puts wait for every body on the disk, which is the likely cause of each put p99 over 200 ms.
 
-## Open: one refusal of promised room
+## One refusal of promised room
 
 At abc33418, seed 678 of the store's simulator ends with "room was promised and could not be made", on a disk that seeks and has small extents. No data was lost.
-**It was not traced, and is not fixed.** The seed passes since pieces became whole extents, but that changes the run, and proves nothing. 7,500 other seeds passed at abc33418.
+It has since been [traced and fixed](attacking-small-extents.md). 7,500 other seeds passed at abc33418.
