@@ -24,10 +24,10 @@ The metrics showed holes in every run, and up to 294 split extents. These runs w
 | Runs | What was done | What was seen |
 |--:|---|---|
 | 4 | Puts of up to 40 MiB, multipart, cut and aborted uploads, copies, tags, versions, and slow ranged gets of objects that were deleted and replaced meanwhile. 72 SIGKILLs, 26 of them of all nodes, and 30 more within 0.6 s of a start. `rotational` was off in about one start of five. One run had `--disk-profile hdd` | Nothing lost or wrong in 23 GiB written. Room that killed uploads held came back |
-| 3 | Filled to 507 seven times, by turns with large and small objects, with deletes and a SIGKILL of all in between | Where the fills were compared, each reached the same level, within 1% |
+| 3 | Filled to 507 seven times, by turns with large and small objects, with deletes and a SIGKILL of all in between | Each fill reached the same level, within 2% |
 | 3 | Flipped bits in the pieces of two disks, and then the third disk was wiped under load | Every get was right. In the run that waited for the scrub, `check-disk` found 6 damaged objects on each disk, and none after 6 repairs on each |
 
-`check-disk` passed on every disk at the end of every run. No node ended by itself. The survey of so small an index is short, and no kill is known to have hit it; the simulator aims at it.
+One more run of each of the first two kinds passed after the fix. `check-disk` passed on every disk at the end of every run. No node ended by itself. The survey of so small an index is short, and no kill is known to have hit it; the simulator aims at it.
 
 ## What was read
 
