@@ -67,7 +67,7 @@ Each cell has runs 1, 2 and 3. Misses of 50/100 ms are bold. The write cache is 
 
 - **The old 35 was too low for 85%.** At a true 85%, d2576b7 keeps the limits at 45 and at 60, though at 60 it would use up its free room in about six minutes. So the gain is about threefold, and not from 35.
 - **The fill held.** Live bytes were 83.8 to 85.9%, except in the second run with a restart, where they rose to 86.8. Ageing wrote over the spare room 3.2 to 3.8 times, which replaces only about half of the objects.
-- **The new layout's free room was steady**: 4.9 to 7.1% with the holes, and within 0.3 of what ageing had left at the end of nine clusters in twelve. One ended 1.0 higher, and two 0.5 and 0.7 lower.
+- **The new layout's free room was steady**: 4.9 to 7.1% with the holes, and within 0.3 of what ageing had left at the end of ten clusters in twelve. One ended 1.0 higher, and one 0.7 lower.
 - **Two misses came in a turn in which the host kept the processors waiting**: 851 s in all, against 138 and 2 in the other two. Platter's `late` was 0.09 a second during the miss with the cache on, 0.00 during that after the restart, and never over 0.12. They count all the same.
 - **The miss at 120 was not traced.** It was the first minute with timing, when the elevator must learn the drive anew, and that run's clients put a fifth more bytes than the others. The same cluster then held 142 and 160.
 - **`storage.rotational` is not needed once disks have their timing**, by the runs with a restart. No disk was aged without it.
