@@ -55,7 +55,7 @@ With `--size 4KiB..1800KiB`, 8 GiB holds 80 (43/96, 1.5 moved) and misses 100. T
 ## What was checked
 
 At 98fbc9da: 5,036 fresh `store` seeds, with 101,247 crashes, had no violation, so none was refused promised room.
-Of 1,373 fresh `cluster` seeds one failed, 502895833113815: with two nodes away, a settled key was `Unavailable`. That is an error and no wrong answer. It was not traced.
+Of 1,373 fresh `cluster` seeds one failed, 502895833113815: with two nodes away, a settled key was `Unavailable`. That is an error and no wrong answer. [Others like it were traced later](fresh-seeds-after-three-features-met.md).
 
 Odd `cluster` seeds from 2^48 on keep bodies in small extents, and campaigns now start there. No die is thrown for it, so pinned seeds draw what they drew.
 The SIGKILL test has a second run with small extents. Disks that d2576b7 wrote are opened as hard disks, take large bodies with no byte moved, and find them after a kill.

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 use super::calls::{CallEvent, Calls};
 use crate::counters::Event;
-use crate::key::Parsed;
+use crate::key::{Kind, Parsed};
 use crate::message::{Refusal, Response};
 use crate::policy::{Cost, StragglerDeadlines};
 use crate::route::{MAX_SEATS, Seat};
@@ -94,6 +94,10 @@ impl<'a> StragglerWait<'a> {
             if may_answer && self.extend_for_claim(key) {
                 return Ok(None);
             }
+            // This record is about to end the claim's epoch.
+            if Kind::Claim.is_kind_of(key) && latest.versioning.has_versions() {
+                self.coordinator.note_interrupted_claim(key);
+            }
             self.record(calls, lacking);
         }
         let alarm = if self.is_recording { record } else { healthy };
@@ -147,7 +151,7 @@ fn answer(event: CallEvent) -> Option<(Seat, Response)> {
 }
 
 impl Coordinator {
-    /// Notes that a claim on `key` has had to take a ballot in a later epoch.
+    /// Notes that a claim on `key` has lost its epoch, is about to, or was left unfinished.
     pub(super) fn note_interrupted_claim(&self, key: &[u8]) {
         let (now, mut claims) = (self.node.now(), self.interrupted_claims.0.lock());
         claims.retain(|_, until| now < *until);

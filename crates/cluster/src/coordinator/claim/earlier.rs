@@ -84,6 +84,10 @@ impl Proposer<'_> {
                 return Ok(());
             }
             coordinator.node.counters.note(Event::Adoption);
+            // A delete by id that is repeated through another node would be interrupted afresh.
+            if coordinator.has_versions(self.key) {
+                coordinator.note_interrupted_claim(self.key);
+            }
             if self.carry_out(id, &claim).await? {
                 self.conclude(&claim).await?;
             } else {

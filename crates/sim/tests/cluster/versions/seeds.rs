@@ -1,7 +1,9 @@
 //! Random runs with versions. The seeds are fixed, so that a failure here is the change's doing.
 
 use cairn_map::Rule;
-use cairn_sim::cluster::{simulate, simulate_fork, simulate_restore, simulate_swarm};
+use cairn_sim::cluster::{
+    simulate, simulate_fork, simulate_restore, simulate_swarm, simulate_upgrade,
+};
 use cairn_sim::{Campaign, Counters, Run, Simulation};
 
 use crate::stage::{breaks_a_promise, expect_broken_promise};
@@ -46,4 +48,11 @@ fn random_runs_notice_a_rule_of_versioning_that_is_left_out() {
         };
         expect_broken_promise(rule, &Campaign::new(0, 2000).run(without));
     }
+}
+
+/// Its drives take 100 ms and its requests 500 ms, and a member is marked as behind after 1 ms.
+#[test]
+fn a_delete_by_id_gets_through_though_its_own_writes_mark_members_as_behind() {
+    let run = |run| simulate_upgrade(Run { has_versions: true, ..run });
+    Campaign::new(378_352_446_753_623, 1).run(run).expect_no_violation();
 }

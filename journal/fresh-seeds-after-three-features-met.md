@@ -1,0 +1,36 @@
+# Fresh seeds after three features met
+
+Versioning, lone reads and small extents had been tested apart. An independent check ran them together. Of the first 2,990 `cluster` seeds 13 failed. No run gave a wrong answer outside the stated limits.
+
+| Failure | How often | Cause | Change |
+|---|---|---|---|
+| A delete by id is stuck | 8 of 2,990. After the first fix, 1 of 4,068 | On slow drives a claim's own marks end its epoch. Each new try, through another node, spent its time on finishing the last. | See below. |
+| A settled key is refused | 5 of 2,990 | A sweep voided a failed completion, and so rewrote the key during the outage. | The oracle was wrong. It now demands such a key after the outage. |
+| The same | 2 of 3,305 | A pass of settling took 0.4 to 0.7 s, with a seal due every 0.3 or 1 s. A new epoch voids a pass. | **A looser check:** slow drives get a second try after 10 s. P5 states the condition. The default period is 600 s. |
+| A put ignores the bucket's mode | 1 of 3,305 | Everything was restored, which is the first limit. The oracle also wanted a drive that was added later to have gone back. | It now leaves such drives out. |
+
+Keeping a pass across epochs when every seat has the key would shorten settling. It changes a modelled safety rule, and was not tried.
+
+## The stuck deletes
+
+These runs all had 100 ms drives, no index cache, a timeout of 500 ms, `behind_after` of 1 ms and seals every 300 ms. The samples are too small to rank the options by stuck runs.
+
+| Option | Stuck | Waits that ended in a mark, per run |
+|---|---|---|
+| As it was | 2 of 116 | 122 |
+| A: a claim waits longer for slow members once it has marked one, or adopted a claim | 0 of 151 | 50 |
+| B: three timeouts for its tries | 0 of 129 | 85 |
+| A and B | 0 of 148 | 45 |
+| Every delete by id waits longer, even for a tripped member | 0 of 156 | 40 |
+
+The last would hold up deletes whenever a node pauses. A and B were chosen, A narrowed to buckets with versions and B to deletes by id. Such a delete may now try for six timeouts before it fails.
+
+## Earlier changes of the oracle
+
+These were judged by reading.
+
+- **`has_all_gone_back`** is right in intent, and was too strict, as above. It is slightly loose too: it ignores the nodes' folders, and counts a machine that died after the wrong answer.
+- **`was_passed_over_by_name`** copies the product's test for a later claim, so it cannot catch a mistake in that. It never excuses a version that a client had been told of.
+- **Ignoring a version once a limit applied** is sound: the history up to then is checked in full, and the register's own check goes on. All null versions of a name share an id, so one lapse hides the later ones from the stack check.
+- **Tags without an id as two steps** matches the promises. The order of the steps is not enforced, and an answer with no write skips the first.
+- **A patience for each delete** lets the whole take longer, and still demands every delete. It caught all the stuck runs above.
