@@ -62,7 +62,7 @@ A delete by id is the first delete that must be a claim, so the simulator's last
 - The delete of an absent null version expired with each rise of the floor, and so did each tombstone that took its place. In a bucket with versions, a tombstone's claim no longer expires.
 - A delete by id gets a fresh timeout after its first interruption. The seed passes with this and the last change, which were not tried apart.
 
-A claim still needs one epoch that lasts as long as it does, and turns are still not fair.
+Three of ten other stuck seeds stayed stuck, and [needed more](fresh-seeds-after-three-features-met.md#the-stuck-deletes). A claim still needs one epoch that lasts as long as it does, and turns are still not fair.
 
 ## Smaller choices
 
