@@ -305,18 +305,19 @@ impl Coordinator {
                 Goal::Contents { .. } => self.node.admission.reads.join_unmeasured(self.node.now()),
                 _ => self.node.admission.reads.join(self.node.now()),
             };
-            let outcome = {
+            let (outcome, slot) = {
                 let mut quorum_read =
                     QuorumRead::new(self, route, key, goal, attempts.retries.deadline);
-                quorum_read.avoids_read_repair = lacks_room;
-                match key::is_top(key) {
+                (quorum_read.avoids_read_repair, quorum_read.slot) = (lacks_room, Some(slot));
+                let outcome = match key::is_top(key) {
                     true => Box::pin(quorum_read.run_on_top()).await,
                     false => quorum_read.run().await,
-                }
+                };
+                (outcome, quorum_read.slot.take())
             };
             match outcome {
                 Ok(finding) => {
-                    slot.served(self.node.now());
+                    slot.into_iter().for_each(|it| it.served(self.node.now()));
                     let shows_object = access == Access::Read
                         && finding.holding.is_some_and(|stat| stat.object.is_some());
                     match attempts.closed.filter(|_| shows_object && key::keeps_its_bucket(key)) {

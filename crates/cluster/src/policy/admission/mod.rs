@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use self::detector::Phase;
 use self::queue::RequestQueue;
+pub(crate) use self::queue::Slot;
 use super::tuning::{
     LONG_BODY_SHARE, MAX_REFUSAL_HOLD, MIN_REFUSAL_THREADS, REFUSALS_PER_THREAD,
     SERVED_PER_REFUSAL, TICK,
