@@ -25,6 +25,14 @@ These runs all had 100 ms drives, no index cache, a timeout of 500 ms, `behind_a
 
 The last would hold up deletes whenever a node pauses. A and B were chosen, A narrowed to buckets with versions and B to deletes by id. Such a delete may now try for six timeouts before it fails.
 
+## What is left
+
+With all changes, 4,525 `cluster` seeds, 576 `forks` and 633 `upgrades` passed. With the slow settings above forced, which one seed in 432 draws with versions, two failures remain. Neither has a test.
+
+- A delete of the null version stuck in 3 of 904 runs. In the two that were traced, it competed with another delete of its name. With one delete at a time none of 1,160 stuck, but that only eases the test, and was not kept.
+  All the options above together still left 3 of 790.
+- A settled listing was refused even on its second try, in 2 of 2,854 runs across those three builds. Its cause is not established.
+
 ## Earlier changes of the oracle
 
 These were judged by reading.
