@@ -116,6 +116,12 @@ impl Config {
         self.lock_term() / 16
     }
 
+    /// After how long a member that has not answered it is taken to be away. However short
+    /// `behind_after` is, this must outlast a poll and its round trip, or no writer would wait its turn.
+    pub(crate) fn lock_silence(&self) -> Duration {
+        self.lock_poll() + self.behind_after.max(self.quorum_timeout / 25)
+    }
+
     /// As much of `range` as lies in the window where it starts.
     pub fn first_window(&self, range: &Range<u64>) -> Range<u64> {
         let next = (range.start / self.window_bytes + 1).saturating_mul(self.window_bytes);

@@ -55,8 +55,7 @@ impl Coordinator {
         self.node.spawn(self.clone().keep_place(route.clone(), seat, key.clone(), lease, dropped));
         loop {
             let answer = self.node.ask(route, seat, Op::Lock { key: key.clone(), lease });
-            let timeout = self.node.config.lock_poll() + self.node.config.behind_after;
-            match self.node.env.runtime.within(timeout, answer).await {
+            match self.node.env.runtime.within(self.node.config.lock_silence(), answer).await {
                 Some(Ok(Reply::Done)) => return Ok(Some(place)),
                 Some(Ok(_)) if self.node.now() < deadline => {}
                 Some(Ok(_) | Err(Refusal::Busy)) => return Err(Error::Conflict),
