@@ -33,6 +33,24 @@ With all changes, 4,525 `cluster` seeds, 576 `forks` and 633 `upgrades` passed. 
   All the options above together still left 3 of 790.
 - A settled listing was refused even on its second try, in 2 of 2,854 runs across those three builds. Its cause is not established.
 
+## Two more causes
+
+Traces of those three runs showed why only the null version stuck. A failed delete of any other version is finished by the next writer, and its repeat then finds nothing to do. A delete of the null version needs a claim of its own each time.
+
+- **Writers did not wait their turn.** A queue answers after one poll, and the writer allowed only `behind_after` beyond that. At 1 ms it took every queue for a silent member, and sweeps outbid the client. It now allows a 25th of the timeout, which changes nothing at the defaults.
+- **One step's timeout ended the whole delete.** A delete of the null version now goes on as if it had been outbid.
+
+| Deletes of the null version after the first 20 s, in 40 runs with the slow settings | Failed | Succeeded |
+|---|--:|--:|
+| Before | 104 | 60 |
+| With the first change | 100 | 62 |
+| With both | 52 | 63 |
+
+So the first was a real flaw, and not the cause that it seemed. Half as many tries fail with both, which makes a long run of failures rarer, and does not rule one out.
+Skipping the tombstone where none can be needed was considered. It would not help a suspended bucket, and changes a safety rule.
+
+One build failed `no_request_through_the_other_nodes_fails_or_takes_a_second` on seed 4: a put waited 0.94 s for its date's second to end, and then 55 ms for a mark. Later commits changed that run. Nothing was mended.
+
 ## Earlier changes of the oracle
 
 These were judged by reading.

@@ -190,6 +190,20 @@ async fn a_slow_writer_keeps_its_turn() {
     assert_eq!(stage.count("adopted_claims"), 0);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_writer_waits_its_turn_though_a_round_trip_is_longer_than_behind_after() {
+    let config = Config { behind_after: HOP / 2, memory_snapshots: false, ..Stage::config() };
+    let (stage, value) = (Stage::with(4, vec![[1, 2, 3]], config).await, body(1, 10));
+    let (slow, far) = (Fate::Delayed(500 * HOP), Fate::Delayed(5 * HOP));
+    stage.obstruct([1, 2, 3].map(|it| [(it, "Commit", slow), (it, "Lock", far)]).as_flattened());
+    let (first, second) = futures::join!(stage.put_if(4, &value, ABSENT), async {
+        tokio::time::sleep(HOP * 100).await;
+        stage.put_if(4, &value, ABSENT).await
+    });
+    assert_eq!((first.err(), second.err()), (None, Some(Error::ConditionFailed { exists: true })));
+    assert_eq!((stage.count("adopted_claims"), stage.count("outbid_claims")), (0, 0));
+}
+
 /// A member that was slow to vote is avoided by some coordinators and not by others.
 #[tokio::test(start_paused = true)]
 async fn writers_that_avoid_different_members_still_take_turns() {
