@@ -10,7 +10,7 @@ use super::stage::{Stage, WINDOW, body};
 use super::world::{Fate, HOP};
 use crate::message::{Op, Reservation};
 use crate::policy::Cost;
-use crate::{Condition, Error, ObjectInfo, key};
+use crate::{Condition, Config, Error, ObjectInfo, key};
 
 const ABSENT: &Condition<'_> = &|found| found.is_none();
 const PRESENT: &Condition<'_> = &|found| found.is_some();
