@@ -58,19 +58,20 @@ impl QuorumRead<'_> {
             let confirmed = node.env.runtime.within(deadline - node.now(), confirmed).await;
             confirmed.unwrap_or(Err(Refusal::Unreachable))
         });
-        let quorum = async {
-            match self.seek_quorum(false).await? {
-                Step::Found(finding) => Ok(finding),
-                Step::Alone(_) => Err(Refusal::Unreachable),
-            }
-        };
-        match select(confirmed, Box::pin(quorum)).await {
+        match select(confirmed, Box::pin(self.insist_on_quorum())).await {
             Either::Left((Err(Refusal::Unreachable), quorum)) => return quorum.await,
             Either::Left((confirmed, _)) => confirmed?,
             Either::Right((Err(Refusal::Unreachable), confirmed)) => confirmed.await?,
             Either::Right((outcome, _)) => return outcome,
         }
         self.fetch_alone(seat, holding).await
+    }
+
+    async fn insist_on_quorum(&mut self) -> Result<Finding, Refusal> {
+        match self.seek_quorum(false).await? {
+            Step::Found(finding) => Ok(finding),
+            Step::Alone(_) => Err(Refusal::Unreachable),
+        }
     }
 
     /// Opens `holding` at `seat`, unless its bytes are not needed or are in hand.
@@ -82,8 +83,9 @@ impl QuorumRead<'_> {
         {
             self.open(seat, range, Terms { max_wait: None, ..Terms::FIRST }, true);
             while opened.is_none() {
+                // Its copy is damaged, or has changed. Starting over would lose the others' answers.
                 if !self.calls.awaits(seat) {
-                    return Err(Refusal::Unreachable);
+                    return Box::pin(self.insist_on_quorum()).await;
                 }
                 match self.calls.next(self.deadline).await {
                     CallEvent::Answer(_, Err(stale @ Refusal::Stale(_))) => return Err(stale),
