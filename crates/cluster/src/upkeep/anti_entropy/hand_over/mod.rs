@@ -107,9 +107,17 @@ impl<'a> HandOver<'a> {
                 Some(Glance::Unsure) | None => unsure.push((entry, theirs)),
             }
         }
-        for entries in unsure.chunks(KEYS_AT_ONCE) {
+        // Tags that were kept apart follow their objects, or a sweep would take them for orphans.
+        let are_tags = |(key, _): &Entry| key::Kind::Tags.is_kind_of(key);
+        let groups = unsure.chunk_by(|one, next| are_tags(&one.0) == are_tags(&next.0));
+        let batches = Vec::from_iter(groups.flat_map(|it| it.chunks(KEYS_AT_ONCE)));
+        for entries in batches {
             let verdicts = join_all(entries.iter().map(async |(entry, theirs)| {
-                if let Some(copy) = self.kept_as_before(entry).await {
+                if are_tags(entry)
+                    && partition(&entry.0).is_some_and(|id| self.unfinished.contains(&id))
+                {
+                    return Ok((false, None));
+                } else if let Some(copy) = self.kept_as_before(entry).await {
                     return Ok((false, Some(copy)));
                 } else if self.is_well_kept(entry, theirs).await {
                     return Ok((true, None));
