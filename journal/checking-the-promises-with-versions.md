@@ -1,6 +1,6 @@
 # Checking the promises with versions
 
-An independent check of builds 50a9a500 and 82d93029, [by the same method as before](checking-the-promises-again.md). **It saw no loss, wrong answer or panic. Four staged cases fail, all with errors.**
+An independent check of builds 50a9a500 and 82d93029, [by the same method as before](checking-the-promises-again.md). **It saw no loss, wrong answer or panic. Six staged cases fail: five with errors, and one with an aborted node.**
 The machine had two to seven times as much work as processors.
 
 ## What is newly promised
@@ -34,12 +34,15 @@ It refuses a doctored history with a lost, revived, misplaced or altered version
 
 ## The staged cases
 
-Of 38 cases on 50a9a500 (answers, stalls, recovery), 34 pass. So do 14 others on 82d93029.
+Of 38 cases on 50a9a500 (answers, stalls, recovery), 34 pass. So do 15 of 17 others on 82d93029.
 
 - `survivor-behind` and `registry-down` fail as before: no right answer can be known.
 - **`no-majority` and `no-majority-late` passed at 0.1.0, and now fail.** Three of six nodes die, a fourth crashes, and every key that could be read before the crash must be read again.
   That now includes keys with one member, and [a lone disk that crashes serves nothing](bugs/a-survivor-that-is-alone.md#what-is-left). In a run of the first that recorded the members, the 17 keys that failed were
   just those with only the crashed one. All 67 with two or more were read, and after `declare-lost` so were the 17. The cases were left as they are.
-- `crash-in-flight` gave no verdict: the script waited for its own clients for 13 minutes, with no request open on any node.
+- **`overload` fails** with objects of 1 MiB: it served 52 gets and 4 puts a second, where it can serve 23 and 26. It was run once, on a busy machine, so this may be [the known starving](bugs/puts-starve-on-a-node-short-of-processors.md).
+- **`crash-in-flight` fails**, also on 091a224b: a node aborts for want of memory. The case allows 6 GiB of address space. The node held 0.7 GiB, but slow disks had made it start 91 threads, and glibc reserves 64 MiB for each.
+  With `MALLOC_ARENA_MAX=8`, 109 threads took 1.7 GiB. A build near 800fa047 reached 62 threads and 5 GiB, and did not abort. Those two runs were stopped early, and give no verdict.
+  Nor did the very first try: the script waited for its idle clients for 13 minutes, as it does when it cannot stage the case.
 
 Not checked: suspended versioning, the rights to versions, deleting the current version by id, listings of versions during faults, and real drives.
