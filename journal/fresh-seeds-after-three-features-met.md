@@ -51,6 +51,8 @@ Skipping the tombstone where none can be needed was considered. It would not hel
 
 With both, no delete stuck in 2,110 such runs; with the first alone, 2 of 2,916 did. Three runs of those 5,026 stuck on a get of a damaged version. A slow quorum made it go on alone, and a damaged copy made it start over. It now goes back to the quorum.
 
+The refused listings had one cause in the two runs that were traced. The member had a quarter of the timeout to look up which entries are committed, and was not asked again. It now has the whole, and both runs pass.
+
 The shifted timings also exposed an older loss, on seed 21 of `tags_that_an_earlier_release_kept_apart_come_back_with_their_object`. A late disk handed over the tags 15 ms before their object, and a sweep erased them as orphans. Tags now go after the objects.
 
 One build failed `no_request_through_the_other_nodes_fails_or_takes_a_second` on seed 4: a put waited 0.94 s for its date's second to end, and then 55 ms for a mark. Later commits changed that run. Nothing was mended.

@@ -57,7 +57,7 @@ impl Coordinator {
             if page.iter().all(is_known) {
                 return Ok(vec![true; page.len()]);
             }
-            let (node, limit) = (map.seated(disk).node, self.node.config.quorum_timeout / 4);
+            let (node, limit) = (map.seated(disk).node, self.node.config.quorum_timeout);
             let question = Question::AreCommitted { disk, entries: page.to_vec() };
             match self.node.ask_within(limit, node, question).await {
                 Some(Answer::Committed(each)) if each.len() == page.len() => {
