@@ -94,7 +94,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [What safety costs](what-safety-costs.md) | 9 to 18% on small objects at first, and 37% with the later rules. Hard disks needed shorter turns for commits to keep the latency limit for puts. |
 | [What the fixes cost together](what-the-fixes-cost.md) | On `thumbnails` and `archive`, nothing that shows above the noise of a shared machine. |
 | [The main number on real processes](the-main-number-on-real-processes.md) | A full hard disk holds 35 operations a second, not the simulated 50. Later fixes cost about 8% on `thumbnails`. |
-| [Measuring full disks](measuring-full-disks.md) | Disks are held at a true 85%. The new layout keeps the limits at 160 with the write cache off, and at 120 with it on. |
+| [Measuring full disks](measuring-full-disks.md) | Disks are held at a true 85%. The new layout keeps the limits at 142 with the write cache off, and at 120 with it on. 160 held at first, and missed in one later run of three. |
 | [Which tuning pays](which-tuning-pays.md) | The overload detector stays whole, and the throttle on copies loses its control loop. A rebuild on hard disks misses the latency limits. |
 | [A drive's mechanics](a-drives-mechanics.md) | With a realistic model, full disks keep the limits at 50 to 70 operations a second, and not at the target of 142. |
 | [Room for large bodies](room-for-large-bodies.md) | In a model, giving large bodies small extents of their own cuts the bytes moved from 2.6 to 0.3. Not built. |

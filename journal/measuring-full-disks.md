@@ -32,7 +32,7 @@ So the benchmark passes these settings, and no others:
 
 ## The figures
 
-**With the write cache off, b5cabb90 held 142 and 160 in all three runs. With it on, it held 120 in all three, and 142 in two.** 180 was not tried. Later commits, among them versioning and a bound on garbage collection's copies, were not measured.
+**With the write cache off, b5cabb90 held 142 and 160 in all three runs. With it on, it held 120 in all three, and 142 in two.** 180 was not tried. A later commit did worse at 160: see "Measured again after versioning" below.
 
 It took turns with d2576b7, three times each, on an otherwise idle virtual machine of 32 cores. Each run had new data. The newer build made the load for both. No request failed, and no answer was wrong.
 
@@ -73,6 +73,34 @@ Each cell has runs 1, 2 and 3. Misses of 50/100 ms are bold. The write cache is 
 - **`storage.rotational` is not needed once disks have their timing**, by the runs with a restart. No disk was aged without it.
 - At 142 a disk's second has about 310 ms of seeks, 240 of rotation and 250 of transfer. At 160 they add up to 840 to 875. At 142 a disk transfers 1,600 TB a year, where drives are rated for 550.
 - Sizes of 4 to 1,800 KiB are log-uniform, with a mean of 300 KB. That mix was also simulated while the layout was tuned. A p99 of large puts rests on about 200 of them. What rate scrub reached was not recorded.
+
+## Measured again after versioning
+
+**With the write cache off, 2676e8de held 142 on all six clusters, 160 on two of three, and 180 on none. With it on, it held 120 on all three, 142 on four of six, and 160 on one of three.** So the README now gives 142, where it gave 160.
+
+That commit has versioning and a bound on garbage collection's copies. It ran three times on a fresh virtual machine of 32 cores, and these are all of its runs. No request failed while measured, and no answer was wrong.
+**The commits did not take turns:** there was no time to run b5cabb90 again. So these runs cannot tell a change in the code from one in the machine.
+
+    cargo xtask full-disks --runs 1 --cluster "--rate 142,160" --cluster "--rate 142,160 --write-cache on" \
+        --cluster "--rate 142,180" --cluster "--rate 120,142 --write-cache on" -- --settle-seconds 15 --seconds 60
+
+| Cluster | 2676e8de | p99 of get/put, ms | p99 of puts over 1 MiB, ms | Bytes moved for each put | Platter's `late`, a second |
+|---|---|---|---|---|---|
+| 1 | 142 | 35.6/91.6, 38.1/92.7, 34.6/91.6 | 602, 473, 627 | 0.40, 0.46, 0.43 | 0, 0, 0 |
+| 1 | 160 | 45.3/95.7, 39.4/92.2, **82.9/471.0** | 733, 518, 2,277 | 0.39, 0.46, 0.30 | 0.16, 0, 0.65 |
+| 2 | 142, cache on | 36.9/91.6, 35.6/92.2, 39.2/96.3 | 481, 408, 553 | 0.40, 0.38, 0.60 | 0, 0, 0 |
+| 2 | 160, cache on | **43.3/104.4**, 35.3/89.1, **61.7/124.9** | 481, 428, 688 | 0.40, 0.41, 0.51 | 0.20, 0, 0.63 |
+| 3 | 142 | 36.1/90.6, 36.9/93.2, 37.6/91.6 | 434, 1,012, 504 | 0.49, 0.41, 0.39 | 0, 0, 0 |
+| 3 | 180 | **56.1/106.0, 45.1/101.9, 52.2/109.6** | 1,090, 987, 938 | 0.50, 0.39, 0.42 | 0.18, 0, 0.57 |
+| 4 | 120, cache on | 33.5/91.1, 33.0/91.6, 32.5/90.1 | 391, 395, 428 | 0.45, 0.36, 0.40 | 0, 0, 0 |
+| 4 | 142, cache on | **41.2/107.0**, 34.8/91.1, **43.0/106.5** | 537, 725, 477 | 0.42, 0.38, 0.42 | 0.14, 0, 0.53 |
+
+- **Seven of the eight misses came while the machine made platter late**, which it did on all four clusters at once. They count all the same. The other was at 180. The host kept the processors waiting for 409, 252 and 69 s, so the run with the most late answers had the least of that. Their cause was not traced.
+- **142 with the cache off never ran in such a minute.** With no late answers, 142 and 160 held with the cache on or off. So these runs do not show that the cache does harm.
+- **In the worst miss, at 160, free room fell from 6.8 to 4.1%**, and clients put a fifth more bytes than in the other two runs. Garbage collection fell behind. Whether the new bound on its copies had a part in that was not tested. Elsewhere free room was 5.2 to 6.9%.
+- Large puts missed their limit of one second once at 142, once at 160 and once at 180.
+- Live bytes were 83.5 to 86.3%, except on cluster 2 in the third run, which had 86.7 to 87.2. Ageing wrote over the spare room 3.5 to 3.8 times. At 142 with the cache off, a disk transfers 1,500 to 1,700 TB a year.
+- A versioned bucket was not measured. Under `cairn bench --versioned` deletes free no room, so the fill cannot be held. Restarts, other sizes and flash were not measured again.
 
 ## Flash
 
