@@ -57,6 +57,11 @@ The shifted timings also exposed an older loss, on seed 21 of `tags_that_an_earl
 
 One build failed `no_request_through_the_other_nodes_fails_or_takes_a_second` on seed 4: a put waited 0.94 s for its date's second to end, and then 55 ms for a mark. Later commits changed that run. Nothing was mended.
 
+## A wrong answer, found later
+
+Seed 449225397457018 was not linearizable. A conditional put took its ballot and sought failed writes while versioning was suspended. It read the name just after versioning was enabled, and so took an id above every write of the old mode.
+Two of those had begun after its search. They were read, and the put then landed above them, though it was answered with an error. Such a put now fails before it proposes anything.
+
 ## Earlier changes of the oracle
 
 These were judged by reading.

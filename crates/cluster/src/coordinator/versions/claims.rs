@@ -51,6 +51,10 @@ impl Coordinator {
         let mut base = version(&current.holding).map(|it| key::position(&current.key, it));
         // A write that has failed under the last mode may turn up yet, and must stay beneath this one.
         if route.versioning.has_versions() && self.obeys(Rule::StepFromModeChange) {
+            // Its search for such writes may have been before they began, and they may yet be read.
+            if ballot.epoch < route.mode_changes.last.0 {
+                return Err(Error::Unavailable);
+            }
             base = base
                 .max(Some(Position { epoch: route.mode_changes.last.0, ..Position::default() }));
         }

@@ -56,3 +56,10 @@ fn a_delete_by_id_gets_through_though_its_own_writes_mark_members_as_behind() {
     let run = |run| simulate_upgrade(Run { has_versions: true, ..run });
     Campaign::new(378_352_446_753_623, 1).run(run).expect_no_violation();
 }
+
+/// Two writes of the null version are in flight as versioning is enabled, and are then read.
+#[test]
+fn a_conditional_put_that_meets_a_change_of_mode_lands_on_no_value_that_it_has_not_read() {
+    let run = |run| simulate(Run { has_versions: true, ..run });
+    Campaign::new(449_225_397_457_018, 1).run(run).expect_no_violation();
+}
