@@ -129,7 +129,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Attacking kept copies](attacking-kept-copies.md) | Four places still erased a copy that could not be read just then, and a presumed floor disputed live objects. All are mended. |
 | [A second place for a salvaged value](a-second-place-for-a-salvaged-value.md) | A value that cannot be read just then is kept under a key of its own, if an older one is salvaged already. |
 | [Checking the promises again](checking-the-promises-again.md) | After [the fixes](bugs/README.md), a verdict on each of 86 promises. At the last outside check 43 were broken, and each names its cause. |
-| [Checking the promises with versions](checking-the-promises-with-versions.md) | Versions, lone disks, small extents and upgrades under faults: no loss or wrong answer in 2.6 million requests. Six staged cases fail. |
+| [Checking the promises with versions](checking-the-promises-with-versions.md) | Versions, lone disks, small extents and upgrades under faults: no loss or wrong answer in 6.6 million requests. Six staged cases fail. |
 | [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |
 | [The seeds that still fail](the-seeds-that-still-fail.md) | Eight campaigns took the failures from one run in 30,000 to one in 300,000. What each was, and which are open. |
 | [A stranger's reading](a-strangers-reading.md) | A newcomer traced a put, a garbage collection and a shed request. Every pointer was right, but ten statements were not. |

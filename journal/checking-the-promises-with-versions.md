@@ -1,7 +1,7 @@
 # Checking the promises with versions
 
 An independent check of builds 50a9a500 and 82d93029, [by the same method as before](checking-the-promises-again.md). **It saw no loss, wrong answer or panic. Six staged cases fail: five with errors, and one with an aborted node.**
-The machine had two to seven times as much work as processors.
+The machine had two to seven times as much work as processors. Only the unchanged history check was repeated after the last fixes, and every rule held.
 
 ## What is newly promised
 
@@ -28,6 +28,8 @@ The unchanged check knows neither versions nor hard disks. So an extended copy r
 | 82d93029 | Upgrade of full disks | 626729 | 293,865 | 94 |
 | 82d93029 | Upgrade, then versions: moves, rot, lone disks | 844295 | 506,221 | 186 |
 | 82d93029 | Large puts and power cuts on full disks | 787314 | 120,316 | 18 |
+| 2676e8de | Unchanged | 97183 | 1,692,202 | 836 |
+| 11348a9b | Unchanged | 187085 | 2,375,294 | 839 |
 
 The rule `versions` at first missed 407 versions in a listing. All were written after it, so the rule was wrong. It was corrected, and the same histories were judged again.
 It refuses a doctored history with a lost, revived, misplaced or altered version.
