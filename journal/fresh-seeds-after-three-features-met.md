@@ -62,6 +62,8 @@ One build failed `no_request_through_the_other_nodes_fails_or_takes_a_second` on
 Seed 449225397457018 was not linearizable. A conditional put took its ballot and sought failed writes while versioning was suspended. It read the name just after versioning was enabled, and so took an id above every write of the old mode.
 Two of those had begun after its search. They were read, and the put then landed above them, though it was answered with an error. Such a put now fails before it proposes anything.
 
+Seed 424789376242822 made a version go back, with no wrong answer. A claim to delete the null version no longer expired, and was carried out after a later tombstone had been dropped. It now counts as done once the floor has passed its birth and the key is absent.
+
 ## Earlier changes of the oracle
 
 These were judged by reading.

@@ -171,6 +171,13 @@ impl Proposer<'_> {
             {
                 let is_damaged = holding.is_some_and(|stat| stat.is_damaged());
                 if is_damaged { Progress::Damaged } else { Progress::Done }
+            } else if is_removal
+                && is_absent
+                && !is_given_up
+                && write.version.born_in() < route.floor.0
+            {
+                // It is as if it had been written and dropped. A later tombstone may have been, too.
+                Progress::Done
             } else if may_expire && write.version.epoch < route.floor.0 && obeys(Rule::ClaimsExpire)
             {
                 Progress::Expired

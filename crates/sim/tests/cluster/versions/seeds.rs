@@ -63,3 +63,9 @@ fn a_conditional_put_that_meets_a_change_of_mode_lands_on_no_value_that_it_has_n
     let run = |run| simulate(Run { has_versions: true, ..run });
     Campaign::new(449_225_397_457_018, 1).run(run).expect_no_violation();
 }
+
+#[test]
+fn an_old_claim_to_delete_the_null_version_writes_nothing_beneath_a_dropped_tombstone() {
+    let run = |run| simulate(Run { has_versions: true, ..run });
+    Campaign::new(424_789_376_242_822, 1).run(run).expect_no_violation();
+}
