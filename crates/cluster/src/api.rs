@@ -7,7 +7,7 @@ use std::str::FromStr;
 use cairn_store::{Attributes, Extension, Stat, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::VersionId;
+use crate::{ObjectLock, Protection, VersionId};
 
 /// The longest key that a client may use.
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -93,12 +93,40 @@ pub struct ObjectInfo {
 pub(crate) enum ObjectExtension {
     /// It has no body, and hides the versions beneath it.
     DeleteMarker,
+    /// Here it is known even if the object's bytes are lost. An upload's record has its object's.
+    Locked(ObjectLock),
 }
 
 impl From<ObjectExtension> for Extension {
     fn from(extension: ObjectExtension) -> Self {
-        Self::of(&extension).expect("it is one byte")
+        Self::of(&extension).expect("it has 15 bytes at most")
     }
+}
+
+impl From<ObjectLock> for Extension {
+    fn from(lock: ObjectLock) -> Self {
+        if lock == ObjectLock::default() {
+            Self::default()
+        } else {
+            ObjectExtension::Locked(lock).into()
+        }
+    }
+}
+
+impl From<&Attributes> for ObjectLock {
+    fn from(Attributes { extension, .. }: &Attributes) -> Self {
+        match Some(extension).filter(|it| !it.is_empty()).and_then(Extension::get) {
+            Some(ObjectExtension::Locked(lock)) => lock,
+            Some(ObjectExtension::DeleteMarker) | None => Self::default(),
+        }
+    }
+}
+
+/// An object's attributes, without those that a change of its tags or of its lock replaces.
+pub fn lasting_attributes(attributes: Attributes) -> Attributes {
+    let has_lock = ObjectLock::from(&attributes) != ObjectLock::default();
+    let extension = if has_lock { Extension::default() } else { attributes.extension };
+    Attributes { tags_id: None, extension, ..attributes }
 }
 
 impl ObjectInfo {
@@ -107,6 +135,11 @@ impl ObjectInfo {
         let object = stat.object?;
         let (size_bytes, attributes) = (object.size_bytes, object.attributes);
         Some(Self { version: stat.version, size_bytes, attributes, version_id: VersionId::Null })
+    }
+
+    /// Its retention and legal hold.
+    pub fn lock(&self) -> ObjectLock {
+        (&self.attributes).into()
     }
 
     /// Whether it is a delete marker.
@@ -286,4 +319,13 @@ pub enum Error {
          delete this one as the version `null`"
     )]
     UnversionableKey,
+    /// The version's lock forbids it. Nothing was written.
+    #[error("{0}")]
+    Locked(Protection),
+    /// A bucket was to have a lock without versioning.
+    #[error("{}", cairn_map::Refusal::LockNeedsVersioning)]
+    LockNeedsVersioning,
+    /// Only the versions of a bucket with a lock can have one.
+    #[error("the bucket has no Object Lock; have an owner enable versioning, and then the lock")]
+    NoBucketLock,
 }

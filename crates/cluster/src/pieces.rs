@@ -12,9 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::{DiskId, Epoch, NodeId};
-use cairn_store::{
-    Attributes, Birth, Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version,
-};
+use cairn_store::{Birth, Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version};
 
 use crate::key::Kind;
 use crate::message::{Answer, Question, Refusal};
@@ -181,14 +179,14 @@ pub(crate) fn is_heir(later: Stat, earlier: Stat) -> bool {
     is_rewrite || is_retagged(later, earlier)
 }
 
-/// Whether no more than tags have changed between the two.
+/// Whether no more than tags and the lock have changed between the two.
 ///
 /// The ETag alone would not show that, as MD5 has collisions. But nothing except conditional writes
 /// comes between two steps, and each of those that brings bytes of its own has a later date.
 pub(crate) fn is_retagged(later: Stat, earlier: Stat) -> bool {
     let untagged = |it: Stat| {
         let version = Version { step: 0, born: Birth::MIN, ..it.version };
-        Some((version, Attributes { tags_id: None, ..it.object?.attributes }))
+        Some((version, crate::lasting_attributes(it.object?.attributes)))
     };
     later.version.step > earlier.version.step
         && untagged(later).is_some_and(|it| Some(it) == untagged(earlier))
@@ -201,6 +199,8 @@ pub(crate) fn checksum(bytes: &Bytes) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use cairn_store::Attributes;
+
     use std::num::NonZeroU32;
 
     use cairn_store::ObjectStat;

@@ -135,7 +135,7 @@ impl Privilege {
             | Self::Cors(_)
             | Self::Recovered(_) => Level::FIRST,
             Self::Tags(_) => Level::BUCKET_TAGS,
-            Self::Versioning(_) => Level::FIRST,
+            Self::Versioning(_) | Self::Lock(_) => Level::FIRST,
         }
     }
 }

@@ -141,11 +141,21 @@ pub enum Rule {
     VersioningInCatalogs,
     /// One member does not answer alone if a node in reach has seen more than the registry has.
     LoneReadsHearTheNodes,
+    /// A delete by id judges the lock that it finds under its ballot, and not one from before.
+    LocksAreReadUnderTheClaim,
+    /// A lock is written even if the version has it already, which ends any failed request to lift it.
+    UnchangedLocksAreWritten,
+    /// A retention has ended only once several clocks say so.
+    RetentionByClusterTime,
+    /// A change of a bucket's lock begins an epoch in every partition, as one of its versioning does.
+    BucketLocksFence,
+    /// The versioning of a bucket with a lock is enabled, whatever is asked or recalled.
+    LocksKeepVersioning,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 66] = [
+    pub const ALL: [Self; 71] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -212,5 +222,10 @@ impl Rule {
         Self::NullIsNotLifted,
         Self::VersioningInCatalogs,
         Self::LoneReadsHearTheNodes,
+        Self::LocksAreReadUnderTheClaim,
+        Self::UnchangedLocksAreWritten,
+        Self::RetentionByClusterTime,
+        Self::BucketLocksFence,
+        Self::LocksKeepVersioning,
     ];
 }

@@ -9,7 +9,7 @@ use std::mem::replace;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Privilege, Versioning};
+use crate::{BucketId, BucketLock, Privilege, Versioning};
 
 /// One setting, with a value.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub enum Setting {
     Tags(Bytes),
     /// See [`Settings::versioning`].
     Versioning(Versioning),
+    /// See [`Settings::lock`].
+    Lock(Option<BucketLock>),
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
@@ -39,7 +41,7 @@ impl Setting {
     pub fn after_restore(&self) -> AfterRestore {
         match self {
             Self::PublicRead(_) | Self::Cors(_) => AfterRestore::Off,
-            Self::Tags(_) | Self::Versioning(_) => AfterRestore::Kept,
+            Self::Tags(_) | Self::Versioning(_) | Self::Lock(_) => AfterRestore::Kept,
         }
     }
 
@@ -50,6 +52,7 @@ impl Setting {
             Self::Cors(_) => Privilege::Cors(bucket),
             Self::Tags(_) => Privilege::Tags(bucket),
             Self::Versioning(_) => Privilege::Versioning(bucket),
+            Self::Lock(_) => Privilege::Lock(bucket),
         }
     }
 
@@ -61,7 +64,7 @@ impl Setting {
     /// How much of the map its value takes.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::PublicRead(_) | Self::Versioning(_) => 0,
+            Self::PublicRead(_) | Self::Versioning(_) | Self::Lock(_) => 0,
             Self::Cors(bytes) | Self::Tags(bytes) => bytes.len(),
         }
     }
@@ -81,17 +84,23 @@ pub struct Settings {
     pub tags: Bytes,
     /// Whether it keeps versions.
     pub versioning: Versioning,
+    /// Whether its versions can be locked against deletes.
+    ///
+    /// Off by default, as in S3: it cannot be undone, and any writer can then make data undeletable.
+    /// Turn it on for what must outlast a stolen owner's key. See `journal/object-lock.md`.
+    pub lock: Option<BucketLock>,
 }
 
 impl Settings {
     /// Each setting, whether it is on or off.
     pub fn all(&self) -> impl Iterator<Item = Setting> + use<> {
-        let Self { public_read, cors, tags, versioning } = self.clone();
+        let Self { public_read, cors, tags, versioning, lock } = self.clone();
         [
             Setting::PublicRead(public_read),
             Setting::Cors(cors),
             Setting::Tags(tags),
             Setting::Versioning(versioning),
+            Setting::Lock(lock),
         ]
         .into_iter()
     }
@@ -103,6 +112,7 @@ impl Settings {
             Setting::Cors(it) => Setting::Cors(replace(&mut self.cors, it)),
             Setting::Tags(it) => Setting::Tags(replace(&mut self.tags, it)),
             Setting::Versioning(it) => Setting::Versioning(replace(&mut self.versioning, it)),
+            Setting::Lock(it) => Setting::Lock(replace(&mut self.lock, it)),
         }
     }
 

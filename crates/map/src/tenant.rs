@@ -74,7 +74,7 @@ impl Bucket {
     }
 
     /// For a bucket that is being created.
-    pub(crate) fn give(&mut self, BucketAccess { public_read, grants }: BucketAccess) {
+    pub(crate) fn give(&mut self, BucketAccess { public_read, grants, .. }: BucketAccess) {
         (self.settings.public_read, self.grants) = (public_read, grants);
     }
 }
@@ -110,11 +110,13 @@ impl FromStr for Right {
     }
 }
 
-/// Who may use a bucket from its creation on.
+/// Who may do what with a bucket, from its creation on.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BucketAccess {
     /// See [`Settings::public_read`].
     pub public_read: bool,
     /// By the key's id.
     pub grants: BTreeMap<String, Right>,
+    /// Whether it has versioning and a [lock](Settings::lock) from the start.
+    pub has_lock: bool,
 }

@@ -28,7 +28,7 @@ impl Versioning {
     }
 }
 
-/// When a bucket's [`Versioning`] changed. Each change begins an epoch in every partition.
+/// When a bucket's [`Versioning`] or its lock changed. Each change begins an epoch in every partition.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModeChanges {
     /// Every write from before this epoch went to a null version.

@@ -27,6 +27,7 @@ mod keep_alive;
 mod listener;
 mod metadata;
 mod metrics;
+mod object_lock;
 mod operations;
 mod parts;
 mod payload;

@@ -83,6 +83,12 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::CompletionsBeforeFloors => return None,
         // Nor does its registry restart. The simulator's `registry_runs` tests miss these.
         Rule::RegistryRuns | Rule::UnvouchedDisks | Rule::UnvouchedSurvivors => return None,
+        // The model of conditional writes misses these.
+        Rule::LocksAreReadUnderTheClaim | Rule::UnchangedLocksAreWritten => return None,
+        // Neither model has clocks or settings. The simulator's `locks` tests miss these.
+        Rule::RetentionByClusterTime | Rule::BucketLocksFence | Rule::LocksKeepVersioning => {
+            return None;
+        }
         // The model has no buckets. The simulator's `catalogs` tests miss this.
         Rule::Catalogs => return None,
         // The model has one register for a name. The simulator's `versions` tests miss these.

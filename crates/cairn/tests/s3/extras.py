@@ -99,10 +99,12 @@ class PassedOver(WithObject):
             "x-cairn-misspelt",
         ]:
             for method, target in targets:
+                is_read = "-lock-" in name and (method, target) in [("PUT", "/key"), ("POST", "/key?uploads")]
+                expected = (400, "InvalidArgument") if is_read else REFUSED
                 target = f"/{self.bucket}{target}"
                 in_query = f"{target}{'&' if '?' in target else '?'}{name}=1"
                 for request in Signed(method, target, headers={name: "1"}), Signed(method, in_query):
-                    self.assertEqual(request.send().outcome, REFUSED, request.head())
+                    self.assertEqual(request.send().outcome, expected, request.head())
         self.assert_holds("key", b"value")
 
     def test_a_value_that_holds_does_not_hide_a_second_one(self):
@@ -225,8 +227,6 @@ class Settings(WithObject):
             "put_bucket_policy": {"Policy": "{}"},
             "put_bucket_logging": {"BucketLoggingStatus": log},
             "put_bucket_request_payment": {"RequestPaymentConfiguration": {"Payer": "Requester"}},
-            "put_object_lock_configuration": {},
-            "put_object_legal_hold": {"Key": "key", "LegalHold": {"Status": "ON"}},
             "restore_object": {"Key": "key"},
             "rename_object": {"Key": "key", "RenameSource": "other"},
         }.items():

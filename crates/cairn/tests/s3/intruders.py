@@ -88,15 +88,15 @@ class EveryS3Operation(Test):
             for name, (need, _) in OPERATIONS.items():
                 scene = Scene(acl)
                 for right, key in holders.items():
-                    key.grant(right, *scene.names[:2])
-                for bucket in scene.names[:2]:
+                    key.grant(right, *scene.names[:3])
+                for bucket in scene.names[:3]:
                     withdrawn.grant(OWNER, bucket)
                     command("withdraw", id=withdrawn.id, bucket=bucket)
 
                 keys = {"another bucket's key": neighbour, "a withdrawn key": withdrawn}
                 keys |= {CREATION: creator} | holders
                 senders = {"no key": ANONYMOUS} | {who: key.s3 for who, key in keys.items()}
-                if (need, acl) == (READ, "public-read"):
+                if (need, acl) == (READ, "public-read") and name not in ("GetObjectRetention", "GetObjectLegalHold"):
                     allowed = list(keys if name == "GetObjectAcl" else senders)
                 elif need in RIGHTS:
                     allowed = RIGHTS[RIGHTS.index(need) :]

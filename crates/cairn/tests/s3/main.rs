@@ -118,6 +118,20 @@ fn a_key_that_may_write_can_destroy_no_history() {
 }
 
 #[test]
+fn versions_can_be_locked() {
+    run("locks", &cluster(&[]));
+}
+
+#[test]
+fn a_locked_document_outlives_its_owners_every_request_and_a_restart() {
+    let mut cluster = cluster(&[]);
+    run("locked_document.Before", &cluster);
+    cluster.stop_dev();
+    cluster.start_dev(&[]);
+    run("locked_document.After", &cluster);
+}
+
+#[test]
 fn a_deleted_folder_is_brought_back_as_the_manual_says() {
     run("undo.Undo", &cluster(&[]));
 }

@@ -21,6 +21,7 @@ SETTINGS = {
 
 
 TAGS = {"Tagging": {"TagSet": [{"Key": "a", "Value": "b"}]}}
+DEFAULT_RETENTION = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}}
 ATTRIBUTES = {"ObjectAttributes": ["ETag", "ObjectParts"], "MaxParts": 5}
 
 
@@ -30,16 +31,19 @@ def cors(origin):
 
 
 class Scene:
-    """A bucket with an object and an open upload, an empty bucket, and a name that is free."""
+    """A bucket with an object and an open upload, an empty bucket, one with a lock, and a name that is free."""
 
     def __init__(self, acl="private"):
         s3, self.acl = BucketTest.s3, acl
-        self.names = full, empty, free = [f"test-{uuid.uuid4()}" for _ in range(3)]
-        self.bucket, self.empty, self.free = ({"Bucket": name} for name in self.names)
+        self.names = full, empty, locked, free = [f"test-{uuid.uuid4()}" for _ in range(4)]
+        self.bucket, self.empty, self.locked, self.free = ({"Bucket": name} for name in self.names)
         self.object = self.bucket | {"Key": "key"}
         self.source = {"CopySource": f"{full}/key"}
         for name in full, empty:
             s3.create_bucket(Bucket=name, ACL=acl)
+        s3.create_bucket(**self.locked, ACL=acl, ObjectLockEnabledForBucket=True)
+        self.retained = self.locked | {"Key": "key"}
+        s3.put_object(**self.retained, ObjectLockMode="GOVERNANCE", ObjectLockRetainUntilDate="2200-01-01", ObjectLockLegalHoldStatus="OFF")
         s3.put_object(**self.object, Body=b"confidential", Tagging="from=put")
         s3.put_bucket_cors(**self.bucket, **cors("https://*.example"))
         s3.put_bucket_tagging(**self.bucket, Tagging={"TagSet": [{"Key": "of", "Value": "bucket"}]})
@@ -58,6 +62,8 @@ class Scene:
             s3.get_bucket_cors(**self.bucket),
             s3.get_bucket_tagging(**self.bucket),
             s3.get_bucket_versioning(**self.bucket),
+            s3.get_object_lock_configuration(**self.locked),
+            s3.head_object(**self.retained),
             s3.list_objects_v2(**self.bucket),
             s3.get_object_tagging(**self.object),
             s3.list_multipart_uploads(**self.bucket),
@@ -84,6 +90,12 @@ OPERATIONS = {
     "DeleteBucketSetting": (OWNER, lambda it: it.bucket),
     "GetBucketVersioning": (READ, lambda it: it.bucket),
     "PutBucketVersioning": (OWNER, lambda it: it.bucket | {"VersioningConfiguration": {"Status": "Enabled"}}),
+    "GetObjectLockConfiguration": (READ, lambda it: it.locked),
+    "PutObjectLockConfiguration": (OWNER, lambda it: it.locked | {"ObjectLockConfiguration": DEFAULT_RETENTION}),
+    "GetObjectRetention": (READ, lambda it: it.retained),
+    "PutObjectRetention": (WRITE, lambda it: it.retained | {"Retention": {"Mode": "GOVERNANCE", "RetainUntilDate": "2300-01-01"}}),
+    "GetObjectLegalHold": (READ, lambda it: it.retained),
+    "PutObjectLegalHold": (WRITE, lambda it: it.retained | {"LegalHold": {"Status": "ON"}}),
     "HeadBucket": (READ, lambda it: it.bucket),
     "GetBucketLocation": (READ, lambda it: it.bucket),
     "ListObjects": (READ, lambda it: it.bucket | {"Delimiter": "/", "Marker": "a"}),

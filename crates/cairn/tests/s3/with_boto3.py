@@ -442,7 +442,6 @@ class NotBuilt(BucketTest):
             (s3.put_object, new | {"ACL": "public-read"}),
             (s3.put_object, new | {"GrantRead": "id=somebody"}),
             (s3.put_object, new | {"StorageClass": "GLACIER"}),
-            (s3.put_object, new | {"ObjectLockLegalHoldStatus": "ON"}),
             (s3.put_object, new | {"WriteOffsetBytes": 5}),
             (s3.put_object, new | {"WebsiteRedirectLocation": "/elsewhere"}),
             (s3.put_object, new | {"ExpectedBucketOwner": "123456789012"}),
@@ -454,7 +453,6 @@ class NotBuilt(BucketTest):
             (s3.put_bucket_versioning, bucket | {"VersioningConfiguration": {"Status": "Enabled", "MFADelete": "Enabled"}}),
             (s3.put_bucket_policy, bucket | {"Policy": "{}"}),
             (s3.delete_bucket_metadata_configuration, bucket),
-            (s3.create_bucket, {"Bucket": "locked", "ObjectLockEnabledForBucket": True}),
         ]:
             with self.subTest(call.__name__, options=options):
                 self.assert_fails("NotImplemented", call, **options)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_map::Bucket;
-use cairn_store::{Key, Version};
+use cairn_store::{Attributes, Key, Version};
 
 use super::claim::{Claim, Ending, Proposer, Replaced, Write};
 use super::quorum_read::Goal;
@@ -104,7 +104,7 @@ impl Coordinator {
         loop {
             // The record is read last, as the parts of an upload that has ended are missing too.
             let found = self.find_parts(&upload, parts).await;
-            self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
+            let record = self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
             let (versions, sizes) = found?;
             let size_bytes = sizes.iter().sum();
             // Too few larger uploads fit on a disk for their entries to fill its headroom.
@@ -131,7 +131,9 @@ impl Coordinator {
                 VersionId::Null => only.unwrap_or(Replaced::Below { epoch, counter }),
                 VersionId::Own(_) => Replaced::Nothing { epoch, counter },
             };
-            let attributes = self.attributes_of_claim(etag, count, dating).await;
+            let extension = record.lock().into();
+            let undated = Attributes { etag, parts: count, extension, ..Attributes::default() };
+            let attributes = self.attributes_of_claim(&key, version_id, undated, dating).await;
             let write = Some(Write {
                 id: version_id,
                 version,

@@ -60,6 +60,7 @@ impl Map {
             Privilege::PublicRead(_)
             | Privilege::Cors(_)
             | Privilege::Tags(_)
+            | Privilege::Lock(_)
             | Privilege::Versioning(_) => self
                 .setting_under(privilege)
                 .map_or(Ok(()), |(bucket, setting)| self.configure(bucket, &setting.off())),

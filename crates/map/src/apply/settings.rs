@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use super::{Applied, require};
 use crate::{
-    AfterRestore, Bucket, BucketId, Disk, Epoch, Map, ModeChanges, Privilege, Refusal, Setting,
+    AfterRestore, Bucket, BucketId, Disk, Epoch, Map, ModeChanges, Privilege, Refusal, Rule,
+    Setting, Versioning,
 };
 
 /// Every disk writes all [kept](AfterRestore::Kept) settings, even if it is full, and one that has
@@ -37,8 +38,21 @@ impl Map {
                 return require(!old.has_versions(), Refusal::Overtaken);
             }
             if mode != old {
+                require(!self.keeps_versioning(bucket), Refusal::LockNeedsVersioning)?;
                 let first = if old.has_versions() { bucket.mode_changes.first } else { self.epoch };
                 self.begin_mode(id, first)?;
+            }
+        }
+        if let Setting::Lock(lock) = *new {
+            let Bucket { settings, mode_changes, .. } =
+                &**self.bucket(id).ok_or(Refusal::NoSuchBucket)?;
+            if lock.is_none() {
+                return require(settings.lock.is_none(), Refusal::Overtaken);
+            }
+            require(settings.versioning == Versioning::Enabled, Refusal::LockNeedsVersioning)?;
+            // Or a node with an old map would go on giving new versions the old default.
+            if lock != settings.lock && self.obeys(Rule::BucketLocksFence) {
+                self.begin_mode(id, mode_changes.first)?;
             }
         }
         let old = self.bucket_mut(id)?.settings.replace(new.clone());
@@ -58,13 +72,22 @@ impl Map {
     }
 
     pub(super) fn recall_setting(&mut self, id: BucketId, count: u64, kept: &Setting) -> Applied {
-        if let Setting::Versioning(_) = kept {
+        if let Setting::Versioning(_) | Setting::Lock(_) = kept {
             // This map has missed changes, and cannot tell when the first was.
             self.begin_mode(id, Epoch(0))?;
         }
         self.bucket_mut(id)?.settings.replace(kept.clone());
         self.withdrawals.insert(kept.privilege(id), count);
+        // A map that had forgotten the lock may have let versioning be suspended since.
+        if self.bucket(id).is_some_and(|it| self.keeps_versioning(it)) {
+            self.bucket_mut(id)?.settings.versioning = Versioning::Enabled;
+        }
         Ok(())
+    }
+
+    /// While versioning is suspended, any write would replace a locked null version.
+    fn keeps_versioning(&self, bucket: &Bucket) -> bool {
+        bucket.settings.lock.is_some() && self.obeys(Rule::LocksKeepVersioning)
     }
 
     /// Fences every partition, so that all the answers of one quorum are given in one mode.
@@ -83,5 +106,74 @@ impl Map {
 
     pub(super) fn bucket_mut(&mut self, id: BucketId) -> Result<&mut Bucket, Refusal> {
         Ok(Arc::make_mut(self.buckets.get_mut(&id).ok_or(Refusal::NoSuchBucket)?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{BucketAccess, BucketLock, Change, ClusterId, RetentionMode, RetentionPeriod};
+
+    const DAY: BucketLock = BucketLock {
+        default_retention: Some((RetentionMode::Compliance, RetentionPeriod::Days(1))),
+    };
+
+    fn with_bucket(has_lock: bool) -> Map {
+        let mut map = Map::new(ClusterId(1), (2, 3));
+        let (name, access) = ("deeds".into(), BucketAccess { has_lock, ..Default::default() });
+        let create = Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access };
+        map.apply(&[create]).unwrap();
+        map
+    }
+
+    fn set(map: &mut Map, setting: Setting) -> Result<(), Refusal> {
+        map.amend(&Change::Configure { bucket: map.last_bucket, setting })
+    }
+
+    fn state(map: &Map) -> (Versioning, Option<BucketLock>) {
+        let settings = &map.bucket(map.last_bucket).unwrap().settings;
+        (settings.versioning, settings.lock)
+    }
+
+    #[test]
+    fn a_lock_needs_versioning_and_then_neither_can_be_turned_off() {
+        let mut late = with_bucket(false);
+        for mode in [Versioning::Suspended, Versioning::Enabled] {
+            assert_eq!(set(&mut late, Setting::Lock(Some(DAY))), Err(Refusal::LockNeedsVersioning));
+            set(&mut late, Setting::Versioning(mode)).unwrap();
+        }
+        set(&mut late, Setting::Lock(Some(DAY))).unwrap();
+        for (mut map, lock) in [(late, DAY), (with_bucket(true), BucketLock::default())] {
+            let suspend = Setting::Versioning(Versioning::Suspended);
+            assert_eq!(set(&mut map, suspend), Err(Refusal::LockNeedsVersioning));
+            assert_eq!(set(&mut map, Setting::Lock(None)), Err(Refusal::Overtaken));
+            assert_eq!(state(&map), (Versioning::Enabled, Some(lock)));
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn a_recalled_lock_undoes_the_suspension_by_a_map_that_had_forgotten_it(
+            order in Just(Vec::from_iter(0..5)).prop_shuffle(),
+        ) {
+            let mut lost = with_bucket(false);
+            let backup = lost.clone();
+            set(&mut lost, Setting::Versioning(Versioning::Enabled)).unwrap();
+            set(&mut lost, Setting::Lock(Some(DAY))).unwrap();
+            let mut forgetful = backup.rebuilt(lost.epoch());
+            set(&mut forgetful, Setting::Versioning(Versioning::Suspended)).unwrap();
+            let entries = Vec::from_iter(lost.catalog().chain(forgetful.catalog()));
+            prop_assert_eq!(entries.len(), order.len());
+            for mut map in [backup, forgetful] {
+                for &at in &order {
+                    map.amend(&Change::Recall(entries[at].clone())).ok();
+                    let (mode, lock) = state(&map);
+                    prop_assert!(lock.is_none() || mode == Versioning::Enabled);
+                }
+                prop_assert_eq!(state(&map), (Versioning::Enabled, Some(DAY)));
+            }
+        }
     }
 }

@@ -8,7 +8,10 @@ use siphasher::sip::SipHasher13;
 
 use super::{Applied, require};
 use crate::format::Format;
-use crate::{Bucket, BucketAccess, BucketId, CatalogEntry, Change, Epoch, Map, Privilege, Refusal};
+use crate::{
+    Bucket, BucketAccess, BucketId, BucketLock, CatalogEntry, Change, Epoch, Map, Privilege,
+    Refusal, Setting, Versioning,
+};
 
 impl Map {
     /// Brings back the buckets that this map takes for removed, and that the catalog `held` has seen
@@ -52,6 +55,10 @@ impl Map {
         let mut bucket = Bucket::new(id, name.into(), created_ms, grouping_depth, self.epoch);
         bucket.give(access.clone());
         self.add_bucket(bucket)?;
+        if access.has_lock {
+            self.configure(id, &Setting::Versioning(Versioning::Enabled))?;
+            self.configure(id, &Setting::Lock(Some(BucketLock::default())))?;
+        }
         if self.has_rules_of(Format::V9) {
             for creator in access.grants.keys() {
                 *self.creations.entry(creator.clone()).or_default() += 1;

@@ -17,6 +17,7 @@ use super::query::{Query, is_header};
 use super::sigv2;
 use crate::checksum::Algorithm;
 use crate::metadata::USER_PREFIX;
+use crate::object_lock::LEGAL_HOLD;
 use crate::text::{self, is_extension, is_significant};
 
 /// Headers that both kinds of copy understand.
@@ -148,6 +149,7 @@ impl Operation {
                 Verdict::kept_if(value == b"FULL_OBJECT")
             }
             "x-amz-decoded-content-length" | "x-amz-trailer" => Verdict::kept_if(has_body),
+            LEGAL_HOLD if self.stores_headers => Verdict::Kept,
             _ if always_holds(name, value) => Verdict::PassedOver,
             _ if self.headers.contains(&name)
                 || (has_body && Algorithm::carried_by(name).is_some())
@@ -187,7 +189,7 @@ fn always_holds(header: &str, value: &[u8]) -> bool {
         "x-amz-acl" => value.is_empty(),
         "x-amz-storage-class" => is_any(&["", "STANDARD"]),
         "x-amz-bucket-namespace" => is_any(&["global"]),
-        "x-amz-object-lock-legal-hold" => is_any(&["OFF"]),
+        LEGAL_HOLD => is_any(&["OFF"]),
         "x-amz-bucket-object-lock-enabled" | "x-amz-server-side-encryption-bucket-key-enabled" => {
             is_any(&["false"])
         }

@@ -10,6 +10,7 @@ use s3s::header::X_AMZ_COPY_SOURCE;
 use super::permit::Need;
 use super::query::Query;
 use super::unbuilt::{Subresource, Unset};
+use crate::object_lock::{BYPASS, ENABLE, LEGAL_HOLD, LIFT_HOLD, MODE, UNTIL};
 
 /// What a request's path names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -107,7 +108,7 @@ const READ: Operation = Operation {
 pub const PUT: Operation = Operation {
     input: Input::Payload,
     stores_headers: true,
-    headers: &["if-match", "if-none-match", "x-amz-acl", "x-amz-tagging"],
+    headers: &["if-match", "if-none-match", "x-amz-acl", "x-amz-tagging", LEGAL_HOLD, MODE, UNTIL],
     ..on(Target::Object, "PUT", "PutObject", WRITER)
 };
 
@@ -157,6 +158,27 @@ pub static OPERATIONS: &[Operation] = {
             headers: &["x-amz-acl"],
             ..on_version("PUT", "PutObjectAcl", WRITER)
         },
+        Operation {
+            selectors: &["retention"],
+            headers: &["x-cairn-read"],
+            ..on_version("GET", "GetObjectRetention", READER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["retention"],
+            headers: &[BYPASS],
+            ..on_version("PUT", "PutObjectRetention", WRITER)
+        },
+        Operation {
+            selectors: &["legal-hold"],
+            headers: &["x-cairn-read"],
+            ..on_version("GET", "GetObjectLegalHold", READER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["legal-hold"],
+            ..on_version("PUT", "PutObjectLegalHold", WRITER)
+        },
         READ,
         Operation { name: "HeadObject", method: "HEAD", ..READ },
         Operation {
@@ -181,6 +203,9 @@ pub static OPERATIONS: &[Operation] = {
                 "x-amz-metadata-directive",
                 "x-amz-tagging",
                 "x-amz-tagging-directive",
+                LEGAL_HOLD,
+                MODE,
+                UNTIL,
             ],
             ..on(Object, "PUT", "CopyObject", WRITER)
         },
@@ -190,7 +215,13 @@ pub static OPERATIONS: &[Operation] = {
             ..on(Object, "DELETE", "AbortMultipartUpload", WRITER)
         },
         Operation {
-            headers: &["if-match", "x-amz-if-match-last-modified-time", "x-amz-if-match-size"],
+            headers: &[
+                "if-match",
+                "x-amz-if-match-last-modified-time",
+                "x-amz-if-match-size",
+                BYPASS,
+                LIFT_HOLD,
+            ],
             ..on_version("DELETE", "DeleteObject", WRITER)
         },
         Operation {
@@ -201,6 +232,9 @@ pub static OPERATIONS: &[Operation] = {
                 "x-amz-checksum-algorithm",
                 "x-amz-checksum-type",
                 "x-amz-tagging",
+                LEGAL_HOLD,
+                MODE,
+                UNTIL,
             ],
             ..on(Object, "POST", "CreateMultipartUpload", WRITER)
         },
@@ -213,6 +247,7 @@ pub static OPERATIONS: &[Operation] = {
         Operation {
             input: Input::Xml,
             selectors: &["delete"],
+            headers: &[BYPASS],
             ..on(Bucket, "POST", "DeleteObjects", WRITER)
         },
         Operation { input: Input::Form, ..on(Bucket, "POST", "PostObject", WRITER) },
@@ -241,6 +276,15 @@ pub static OPERATIONS: &[Operation] = {
             input: Input::Xml,
             selectors: &["versioning"],
             ..on(Bucket, "PUT", "PutBucketVersioning", OWNER)
+        },
+        Operation {
+            selectors: &["object-lock"],
+            ..on(Bucket, "GET", "GetObjectLockConfiguration", READER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["object-lock"],
+            ..on(Bucket, "PUT", "PutObjectLockConfiguration", OWNER)
         },
         Operation {
             selectors: &["versions"],
@@ -298,7 +342,7 @@ pub static OPERATIONS: &[Operation] = {
         on(Bucket, "HEAD", "HeadBucket", READER),
         Operation {
             input: Input::Xml,
-            headers: &["x-amz-acl", "x-cairn-grouping-depth"],
+            headers: &["x-amz-acl", "x-cairn-grouping-depth", ENABLE],
             ..on(Bucket, "PUT", "CreateBucket", Need::Creation)
         },
         on(Bucket, "DELETE", "DeleteBucket", OWNER),

@@ -48,7 +48,6 @@ static SUBRESOURCES: &[Subresource] = {
         setting("logging", "*BucketLogging", Default("BucketLoggingStatus", None)),
         setting("metrics", "*BucketMetricsConfiguration", List("ListMetricsConfigurationsResult")),
         setting("notification", "*BucketNotificationConfiguration", Default("NotificationConfiguration", None)),
-        setting("object-lock", "*ObjectLockConfiguration", Missing("ObjectLockConfigurationNotFoundError")),
         setting("ownershipControls", "*BucketOwnershipControls", Missing("OwnershipControlsNotFoundError")),
         setting("policy", "*BucketPolicy", Missing("NoSuchBucketPolicy")),
         setting("policyStatus", "*BucketPolicyStatus", Missing("NoSuchBucketPolicy")),
@@ -66,11 +65,9 @@ static SUBRESOURCES: &[Subresource] = {
         on(Bucket, "session", "CreateSession"),
         on(Object, "annotation", "*ObjectAnnotation"),
         on(Object, "encryption", "UpdateObjectEncryption"),
-        on(Object, "legal-hold", "*ObjectLegalHold"),
         on(Object, "part", "*Part"),
         on(Object, "renameObject", "RenameObject"),
         on(Object, "restore", "RestoreObject"),
-        on(Object, "retention", "*ObjectRetention"),
         on(Object, "select", "SelectObjectContent"),
         on(Object, "torrent", "*ObjectTorrent"),
     ]
@@ -93,9 +90,6 @@ impl Subresource {
             Method::PUT => "Put",
             Method::POST => "Create",
             Method::DELETE => "Delete",
-            _ if ["legal-hold", "retention"].contains(&self.parameter) => {
-                return s3_error!(InvalidRequest, "the bucket has no object lock");
-            }
             _ => "Get",
         };
         let operation = self.operation.replace('*', verb);

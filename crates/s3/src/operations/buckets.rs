@@ -9,7 +9,7 @@ use super::map_changes::BUCKET_BYTES;
 use super::{Answer, Operations, acl, owner, permit};
 use crate::error::OrS3Error;
 use crate::guard::key_in;
-use crate::text;
+use crate::{object_lock, text};
 
 /// The region that S3 names by leaving the name out.
 const UNNAMED_REGION: &str = "us-east-1";
@@ -46,7 +46,9 @@ impl Operations {
             .map_err(|_| s3_error!(InvalidArgument, "x-cairn-grouping-depth must be 0 to 255"))?;
         let key = permit(&request.extensions).key();
         let public_read = acl.as_ref().map_or(Ok(false), acl::is_public)?;
-        let access = BucketAccess { public_read, grants: [(key.id.clone(), Right::Owner)].into() };
+        let has_lock = object_lock::is_set(&request.headers, object_lock::ENABLE)?;
+        let grants = [(key.id.clone(), Right::Owner)].into();
+        let access = BucketAccess { public_read, grants, has_lock };
         // Some clients try to create their bucket before each upload, which changes nothing.
         let exists = self.coordinator.node().peek_map().bucket_named(&bucket).is_some();
         if !exists {
@@ -76,6 +78,7 @@ impl Operations {
                 if region == UNNAMED_REGION
                     && found.allows(Some(key), Right::Owner)
                     && found.allows(None, Right::Read) == public_read
+                    && (!has_lock || found.settings.lock.is_some())
                     && grouping_depth.is_none_or(|depth| depth == found.grouping_depth) => {}
             _ => drop(created.or_s3_error()?),
         }

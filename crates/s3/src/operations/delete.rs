@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use cairn_cluster::{Address, Condition, ObjectInfo, VersionId};
+use cairn_cluster::{Address, Bypass, Condition, ObjectInfo, VersionId};
 use futures::{StreamExt, stream};
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
@@ -20,6 +20,7 @@ use super::versioning::{add_id, address};
 use super::{Answer, Operations, permit};
 use crate::error::OrS3Error;
 use crate::guard::Permit;
+use crate::object_lock::bypass_in;
 
 const MAX_KEYS_A_BATCH: usize = 1000;
 
@@ -32,8 +33,8 @@ type Outcome = S3Result<Option<VersionId>>;
 impl Operations {
     pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
         let precondition = Precondition::in_headers(&request.parts.headers)?;
-        let address = request.place()?.address;
-        let marker = self.delete(request.permit, address, &precondition).await?;
+        let (address, bypass) = (request.place()?.address, bypass_in(&request.parts.headers)?);
+        let marker = self.delete(request.permit, address, &precondition, bypass).await?;
         let mut headers = HeaderMap::new();
         add_id(&mut headers, address.version_id.or(marker).map(|id| id.to_string()));
         if marker.is_some() {
@@ -51,8 +52,9 @@ impl Operations {
             return Err(s3_error!(MalformedXML, "a batch has 1 to {MAX_KEYS_A_BATCH} keys"));
         }
         let (permit, objects) = (permit(&request.extensions), &batch.objects);
+        let bypass = bypass_in(&request.headers)?;
         let mut outcomes = stream::iter(in_turns(objects))
-            .map(|places| self.delete_in_turn(permit, objects, places))
+            .map(|places| self.delete_in_turn(permit, objects, places, bypass))
             .buffer_unordered(DELETES_IN_FLIGHT)
             .concat()
             .await;
@@ -89,6 +91,7 @@ impl Operations {
         permit: &Permit,
         objects: &[ObjectIdentifier],
         places: Vec<usize>,
+        bypass: Bypass,
     ) -> Vec<(usize, Outcome)> {
         let (mut outcomes, mut obstacle) = (Vec::new(), None::<S3Error>);
         for place in places {
@@ -96,7 +99,9 @@ impl Operations {
             let outcome = match (address(&object.key, object.version_id.as_deref()), &obstacle) {
                 (Err(error), _) => Err(error),
                 (_, Some(error)) => Err(repeated(error)),
-                (Ok(it), None) => self.delete(permit, it, &Precondition::of_listed(object)).await,
+                (Ok(it), None) => {
+                    self.delete(permit, it, &Precondition::of_listed(object), bypass).await
+                }
             };
             // Each of the rest would wait as long, to fail in the same way.
             if let Err(error) = &outcome
@@ -109,11 +114,13 @@ impl Operations {
         outcomes
     }
 
+    /// `bypass` matters only to a delete by id, which takes the `owner` right.
     async fn delete(
         &self,
         permit: &Permit,
         asked: Address<'_>,
         precondition: &Precondition,
+        bypass: Bypass,
     ) -> Outcome {
         let (bucket, address) = (permit.bucket(), self.address_to_change(permit, asked).await?);
         let Address { name, version_id } = address;
@@ -136,7 +143,9 @@ impl Operations {
                 (None, Some(it)) => {
                     Box::pin(coordinator.delete_if(bucket, name, it)).await.map(Some)
                 }
-                (Some(id), it) => Box::pin(coordinator.delete_version(bucket, name, id, it)).await,
+                (Some(id), it) => {
+                    Box::pin(coordinator.delete_version_past(bypass, bucket, name, id, it)).await
+                }
             }
         };
         match sender.scope(self.while_the_same(bucket, asked, address, pin!(delete))).await {

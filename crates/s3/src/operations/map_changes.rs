@@ -171,7 +171,7 @@ mod tests {
             (Map::new(ClusterId(1), (2, 3)), bytes::Bytes::from(vec![0; 1 << 16]));
         assert_eq!(change_bytes(&map), CHANGE_BYTES);
         let access =
-            BucketAccess { public_read: false, grants: [("greedy".into(), Right::Owner)].into() };
+            BucketAccess { grants: [("greedy".into(), Right::Owner)].into(), ..Default::default() };
         for number in 0..256 {
             assert_eq!(has_room(&map, "greedy", cors.len()), number < 255);
             let (name, access) = (number.to_string(), access.clone());
@@ -197,7 +197,7 @@ mod tests {
         let key = AccessKey { id, secret, name, all_buckets: None, creates_buckets: true };
         map.apply(&[Change::PutAccessKey(key)]).unwrap();
         let access =
-            BucketAccess { public_read: false, grants: [("greedy".into(), Right::Owner)].into() };
+            BucketAccess { grants: [("greedy".into(), Right::Owner)].into(), ..Default::default() };
         for created_ms in 0..2 * MAX_CREATIONS {
             if may_create(&map, "greedy") {
                 let (name, access) = ("photos".into(), access.clone());

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_cluster::{Body, ByteRange, Object, Read};
+use cairn_cluster::{Body, ByteRange, Object, ObjectLock, Read};
+use cairn_map::Right;
 use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
@@ -26,7 +27,7 @@ use crate::clients::{Charge, Connection};
 use crate::error::{OrS3Error, unlisted};
 use crate::metadata::{ObjectRecord, Record, STANDARD_HEADERS};
 use crate::parts::Part;
-use crate::text;
+use crate::{object_lock, text};
 
 /// What S3 gives an object that was put without a content type.
 const DEFAULT_CONTENT_TYPE: HeaderValue = HeaderValue::from_static("binary/octet-stream");
@@ -286,6 +287,10 @@ fn describe(
     }
     if let Some(count) = tag_count.filter(|_| !object.has_outdated_tags) {
         headers.insert(X_AMZ_TAGGING_COUNT, count.into());
+    }
+    let lock = object.info.lock();
+    if lock != ObjectLock::default() && permit.is_granted(permit.bucket(), Right::Read) {
+        object_lock::add_to(&mut headers, lock);
     }
     let span = to_read(range).clip(size_bytes);
     headers.insert(header::CONTENT_LENGTH, (span.end - span.start).into());

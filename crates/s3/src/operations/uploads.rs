@@ -88,8 +88,11 @@ impl Operations {
         let headers = mem::take(&mut submission(&request.extensions).open().headers);
         let annex = Annex::of(Tags::in_headers(&request.headers)?);
         let record = UploadRecord { headers, scheme }.encode_with_annex(&annex);
-        let bucket = permit(&request.extensions).bucket();
-        let id = self.coordinator.create_upload(bucket, &input.key, record).await.or_s3_error()?;
+        let permit = permit(&request.extensions);
+        let lock = self.lock_to_write(permit, &request.headers).await?;
+        let create =
+            self.coordinator.create_locked_upload(permit.bucket(), &input.key, record, lock);
+        let id = create.await.or_s3_error()?;
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
         Ok(S3Response::new(CreateMultipartUploadOutput {
             bucket: Some(input.bucket),

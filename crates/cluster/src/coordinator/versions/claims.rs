@@ -18,7 +18,9 @@ use crate::coordinator::quorum_read::Finding;
 use crate::coordinator::reserve::Author;
 use crate::coordinator::tally::{Holding, version};
 use crate::message::{Content, EntryFor, Source};
-use crate::{Address, Condition, Coordinator, Deletion, Error, Position, Sender, VersionId, key};
+use crate::{
+    Address, Bypass, Condition, Coordinator, Deletion, Error, Position, Sender, VersionId, key,
+};
 
 /// Where a write goes.
 #[derive(Clone, Copy)]
@@ -93,9 +95,21 @@ impl Coordinator {
     }
 
     /// Deletes one version or marker for good, if `condition` holds of it. `None` if there is no such
-    /// version. Without a condition, one that is damaged or disputed is deleted too.
+    /// version. Without a condition, one that is damaged or disputed is deleted too, unless it is locked.
     pub async fn delete_version(
         self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: VersionId,
+        condition: Option<&Condition<'_>>,
+    ) -> Result<Option<Deletion>, Error> {
+        self.delete_version_past(Bypass::default(), bucket, name, id, condition).await
+    }
+
+    /// The same, past those parts of its lock that `bypass` names.
+    pub async fn delete_version_past(
+        self: &Arc<Self>,
+        bypass: Bypass,
         bucket: &Bucket,
         name: &str,
         id: VersionId,
@@ -108,7 +122,7 @@ impl Coordinator {
         {
             return Ok(Some(Deletion { version, marker: None }));
         }
-        let removed = Box::pin(self.remove(&null, id, condition)).await;
+        let removed = Box::pin(self.remove(&null, id, condition, bypass)).await;
         if condition.is_some() { removed } else { removed.map_err(unconditional) }
     }
 
@@ -134,7 +148,12 @@ impl Coordinator {
         null: &Key,
         id: VersionId,
         condition: Option<&Condition<'_>>,
+        bypass: Bypass,
     ) -> Result<Option<Deletion>, Error> {
+        let mut seen_early = None;
+        if !self.obeys(Rule::LocksAreReadUnderTheClaim) {
+            seen_early = self.stat(&key::register(null, id), true).await?;
+        }
         let mut proposer = Proposer::prepare_to_remove(self, null, id).await?;
         let finding = proposer.read(id).await?;
         // A bucket's own doubt never ends, and is about what may have come back, not what is missing.
@@ -144,6 +163,7 @@ impl Coordinator {
         };
         let found = finding.certain(condition.is_none() && lacks_nothing)?;
         condition.map_or(Ok(()), |it| check(it, found))?;
+        self.require_unlocked(seen_early.or(found), bypass).await?;
         let Some(below) = self.version_to_remove(&finding, proposer.ballot) else {
             return Ok(None);
         };

@@ -6,12 +6,14 @@
 //! - A put, or a delete without an id, reserves under the name and commits to a new register.
 //! - A get reads whichever register stands highest (`current.rs`).
 //! - All else is a claim on the name (`claims.rs`), which first settles its failed puts (`failed_puts.rs`).
+//! - A delete by id is held to the version's lock (`locks.rs`).
 //! - Listings (`list.rs`) go through the registers name by name (`walk.rs`).
 
 mod claims;
 mod current;
 mod failed_puts;
 mod list;
+mod locks;
 mod walk;
 
 use std::sync::Arc;
