@@ -52,9 +52,11 @@ pub fn add_to(headers: &mut HeaderMap, lock: ObjectLock) {
     }
 }
 
-/// What a request asks to pass.
-pub fn bypass_in(headers: &HeaderMap) -> S3Result<Bypass> {
-    Ok(Bypass { governance: is_set(headers, BYPASS)?, legal_hold: is_set(headers, LIFT_HOLD)? })
+/// What a request asks to pass. A malformed value passes nothing.
+pub fn bypass_in(headers: &HeaderMap) -> Bypass {
+    let [governance, legal_hold] =
+        [BYPASS, LIFT_HOLD].map(|it| is_set(headers, it).unwrap_or(false));
+    Bypass { governance, legal_hold }
 }
 
 /// Reads a header that is true or false.

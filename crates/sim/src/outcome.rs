@@ -17,6 +17,8 @@ pub struct Run {
     pub trace: bool,
     /// Whether the clients of a random cluster use versioning.
     pub has_versions: bool,
+    /// Whether they then use Object Lock too.
+    pub has_locks: bool,
     /// A rule of the protocol that a random cluster leaves out.
     pub omit: Option<Rule>,
 }
@@ -24,7 +26,7 @@ pub struct Run {
 impl Run {
     /// A run that prints nothing, has no versions, and keeps every rule.
     pub fn quiet(seed: u64) -> Self {
-        Self { seed, trace: false, has_versions: false, omit: None }
+        Self { seed, trace: false, has_versions: false, has_locks: false, omit: None }
     }
 }
 

@@ -25,7 +25,23 @@ pub enum Value {
 pub(crate) struct Operation {
     pub writes: Option<Value>,
     /// It takes effect only while the register has this.
-    pub expects: Option<Value>,
+    pub expects: Option<Expected>,
+}
+
+/// What a conditional write demands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Expected {
+    Exactly(Value),
+    Present,
+}
+
+impl Operation {
+    pub fn applies_to(self, value: Value) -> bool {
+        self.expects.is_none_or(|expected| match expected {
+            Expected::Exactly(it) => it == value,
+            Expected::Present => value != Value::Absent,
+        })
+    }
 }
 
 /// One way in which things may stand.
@@ -69,7 +85,7 @@ impl Register {
             explored += 1;
             for (client, operation) in self.open.iter().enumerate() {
                 let (Some(operation), None) = (operation, before.effects[client]) else { continue };
-                if operation.expects.is_some_and(|expected| expected != before.value) {
+                if !operation.applies_to(before.value) {
                     continue;
                 }
                 let mut after = before;

@@ -28,11 +28,24 @@ fn the_promises_hold_in_every_state() {
 }
 
 #[test]
+fn no_racing_or_failed_request_gets_past_a_legal_hold() {
+    for bounds in [
+        Bounds::new(&[Remove, Hold, Get], &[Fail]),
+        Bounds::new(&[Remove, Hold, Sweep], &[Fail]),
+        Bounds::new(&[Remove, Hold], &[Fail, Restart, Seal]),
+        Bounds::held(&[Release, Hold], &[Fail, Seal, Leave]),
+    ] {
+        expect_no_fault(&bounds);
+    }
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn the_promises_hold_with_more_requests_and_faults() {
     for bounds in [
         Bounds::new(&[Replace, Replace, Remove], &[Fail]),
         Bounds::new(&[Remove, Create, Create], &[Seal]),
+        Bounds::held(&[Release, Hold, Remove], &[Fail]),
         Bounds::new(&[Put, Replace, Remove], &[Fail, Restart]),
         Bounds::new(&[Replace, Delete, Get], &[Seal, Expire, Leave]),
         Bounds::new(&[Delete, Create], &[Fail, Seal, Expire, Restart]),
@@ -66,6 +79,8 @@ fn every_rule_is_needed() {
         (Rule::OnlyYoungClaimsAreLifted, Bounds::absent(&[Create, Delete, Get], &[Seal, Expire])),
         (Rule::Withdrawals, Bounds::new(&[Replace, Sweep], &[ReplacePart])),
         (Rule::ConfirmedWithdrawals, Bounds::new(&[Replace, Sweep], &[ReplacePart])),
+        (Rule::LocksAreReadUnderTheClaim, Bounds::new(&[Remove, Hold], &[])),
+        (Rule::UnchangedLocksAreWritten, Bounds::held(&[Release, Hold, Sweep], &[Fail])),
         (Rule::Horizon, a_claim_that_is_finished_after_a_delete()),
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),

@@ -148,7 +148,7 @@ class Rights(Test):
         key.s3.create_bucket(**scene.free)
         key.client(ENDPOINTS[1]).put_object(**scene.free, Key="key")
         listed = {bucket["Name"] for bucket in key.s3.list_buckets()["Buckets"]}
-        self.assertEqual(listed, {self.bucket, scene.names[2]})
+        self.assertEqual(listed, {self.bucket, scene.free["Bucket"]})
         key.s3.create_bucket(**scene.free)
         self.assert_fails("BucketAlreadyExists", key.s3.create_bucket, **scene.bucket)
 

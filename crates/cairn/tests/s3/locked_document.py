@@ -19,7 +19,7 @@ class After(VersionedTest):
             self.try_what_is_allowed(at)
             self.try_what_is_refused(at)
             answer = self.second.get_object(**at)
-            self.assertEqual((answer["Body"].read(), lock_in(answer)), (b"signed", retained(COMPLIANCE, LATE)))
+            self.assertEqual((answer["Body"].read(), lock_in(answer)), (b"signed", retained(COMPLIANCE, LATE) | {"ObjectLockLegalHoldStatus": "OFF"}))
         self.assertEqual(self.ids(), [first, "null"])
 
     def try_what_is_allowed(self, at):

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use cairn_map::Versioning::{Enabled, Suspended};
+use cairn_map::{BucketLock, RetentionMode, RetentionPeriod, Setting};
 use cairn_store::{Geometry, Handle, Header, Key, Version};
 use futures::future::{join, try_join_all};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::stage::{SEEK, Stage, body, timed};
-use crate::{Config, Position, VersionId, key};
+use crate::{Bypass, Config, Position, VersionId, key};
 
 #[derive(Debug, PartialEq)]
 struct Cost {
@@ -65,6 +66,27 @@ async fn versions_cost_a_put_or_a_get_no_further_call_flush_or_read() {
             assert_eq!(plain_costs(&stage, "k").await, unversioned, "{mode:?}");
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lock_costs_nothing_but_a_look_at_the_clocks_before_a_retained_version_is_deleted() {
+    let stage = Stage::new().await;
+    stage.set_versioning(Enabled).await;
+    let delete = async |bypass| {
+        let id = stage.put("d", &body(1, 10)).await.unwrap().version_id;
+        sleep(10 * SEEK).await;
+        cost(&stage, stage.client.delete_version_past(bypass, &stage.bucket, "d", id, None)).await
+    };
+    let (plain, removal) = (plain_costs(&stage, "k").await, delete(Bypass::default()).await);
+    assert!(!removal.calls.contains_key("Clock"));
+    let default_retention = Some((RetentionMode::Governance, RetentionPeriod::Days(1)));
+    let lock = Setting::Lock(Some(BucketLock { default_retention }));
+    stage.client.configure(stage.bucket.id, lock).await.unwrap();
+    assert_eq!(plain_costs(&stage, "k").await, plain);
+    let refusal = delete(Bypass::default()).await;
+    assert_eq!((refusal.calls.contains_key("Clock"), refusal.flushes, refusal.reads), (true, 0, 0));
+    let bypass = delete(Bypass { governance: true, legal_hold: false }).await;
+    assert_eq!((bypass.calls.contains_key("Clock"), bypass.flushes), (false, removal.flushes));
 }
 
 #[tokio::test(start_paused = true)]

@@ -33,7 +33,7 @@ type Outcome = S3Result<Option<VersionId>>;
 impl Operations {
     pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
         let precondition = Precondition::in_headers(&request.parts.headers)?;
-        let (address, bypass) = (request.place()?.address, bypass_in(&request.parts.headers)?);
+        let (address, bypass) = (request.place()?.address, bypass_in(&request.parts.headers));
         let marker = self.delete(request.permit, address, &precondition, bypass).await?;
         let mut headers = HeaderMap::new();
         add_id(&mut headers, address.version_id.or(marker).map(|id| id.to_string()));
@@ -52,7 +52,7 @@ impl Operations {
             return Err(s3_error!(MalformedXML, "a batch has 1 to {MAX_KEYS_A_BATCH} keys"));
         }
         let (permit, objects) = (permit(&request.extensions), &batch.objects);
-        let bypass = bypass_in(&request.headers)?;
+        let bypass = bypass_in(&request.headers);
         let mut outcomes = stream::iter(in_turns(objects))
             .map(|places| self.delete_in_turn(permit, objects, places, bypass))
             .buffer_unordered(DELETES_IN_FLIGHT)

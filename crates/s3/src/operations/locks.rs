@@ -60,7 +60,7 @@ impl Operations {
     ) -> Answer<PutObjectRetentionOutput> {
         let PutObjectRetentionInput { key, version_id, retention, .. } = request.input;
         let retention = object_lock::retention_in(retention.unwrap_or_default())?;
-        let change = LockChange::Retention(retention, object_lock::bypass_in(&request.headers)?);
+        let change = LockChange::Retention(retention, object_lock::bypass_in(&request.headers));
         self.change_lock(permit(&request.extensions), address(&key, version_id.as_deref())?, change)
             .await
     }

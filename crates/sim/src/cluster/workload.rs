@@ -1,5 +1,7 @@
 //! Clients that fight over a few keys, through any node.
 
+mod locks;
+
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -37,6 +39,8 @@ enum Request {
     CopyCurrent,
     ListVersions,
     SetVersioning,
+    /// Anything that sets a lock, or tries to get past one.
+    WithLocks,
 }
 
 /// What a run's clients do.
@@ -107,6 +111,14 @@ impl Workload {
         Self { mix, keys: self.keys.min(dice::one_of([1, 2, 12])), ..self }
     }
 
+    /// The same, with the requests that Object Lock adds to those.
+    #[must_use]
+    pub fn with_locks(mut self) -> Self {
+        let count = self.mix.len() * dice::one_of([1, 2, 6]) / 2;
+        self.mix.extend(vec![Request::WithLocks; count]);
+        self
+    }
+
     /// The name of one of its keys. They lie in two folders.
     pub fn name(key: usize) -> String {
         format!("{}/{key}", ["cats", "dogs"][key % 2])
@@ -169,6 +181,7 @@ impl Workload {
                 client.list_versions(prefix, dice::one_of([1, 3, 100])).await.map(drop)
             }
             Request::SetVersioning => client.set_versioning(any_mode()).await,
+            Request::WithLocks => Box::pin(locks::request(world, client, &name)).await,
         }
     }
 

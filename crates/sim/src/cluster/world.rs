@@ -42,6 +42,7 @@ pub struct World {
     pub(super) wipes: RefCell<Vec<(NodeId, Duration)>>,
     pub(super) tags: Tags,
     pub(super) stacks: Stacks,
+    pub(super) locks: oracle::Locks,
     pub(super) timelines: Timelines,
     machines: RefCell<Vec<Rc<Machine>>>,
     /// What started the registry.
@@ -80,6 +81,7 @@ impl World {
             wipes,
             tags,
             stacks: Stacks::default(),
+            locks: oracle::Locks::default(),
             timelines,
             machines,
             requests,
@@ -91,6 +93,14 @@ impl World {
             world.until_whole().await?;
         }
         Ok(world)
+    }
+
+    /// Makes the wall clock of `node` wrong by this much, if it runs, and tells the oracle of locks.
+    pub fn set_wall_error_ms(&self, node: NodeId, error_ms: i64) {
+        if let Some(life) = self.machine(node).life() {
+            life.runtime.set_wall_error_ms(error_ms);
+            self.locks.note_clock(node, error_ms);
+        }
     }
 
     /// A new machine with so many blank drives, not yet started.

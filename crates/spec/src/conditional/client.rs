@@ -2,9 +2,9 @@
 
 use cairn_map::Rule;
 
-use super::world::{ALL, Ballot, Claim, Members, Record, World, value_of};
+use super::world::{ALL, Ballot, Claim, HELD, Members, Record, World, value_of};
 use crate::Value;
-use crate::register::Operation;
+use crate::register::{Expected, Operation};
 
 /// How many ballots a client takes before it dies. Two can outbid each other for ever.
 const MAX_BALLOTS: u8 = 2;
@@ -25,8 +25,12 @@ pub enum Request {
     Create,
     /// A put, if the key has its first value.
     Replace,
-    /// A delete, if the key has its first value.
+    /// A delete, if the key has its first value. That is also a delete by id, which a legal hold refuses.
     Remove,
+    /// Writes the first value again, with a legal hold.
+    Hold,
+    /// Writes it again without one.
+    Release,
     /// Finishes and frees whatever claim there is.
     Sweep,
     /// What a restored member does with a write that the others lack, while those vote.
@@ -40,9 +44,11 @@ impl Request {
             Self::Get | Self::Sweep | Self::Vet => (None, None),
             Self::Put => (own, None),
             Self::Delete => (absent, None),
-            Self::Create => (own, absent),
-            Self::Replace => (own, Some(Value::Initial)),
-            Self::Remove => (absent, Some(Value::Initial)),
+            Self::Create => (own, Some(Expected::Exactly(Value::Absent))),
+            Self::Replace => (own, Some(Expected::Exactly(Value::Initial))),
+            Self::Remove => (absent, Some(Expected::Exactly(Value::Initial))),
+            Self::Hold => (Some(HELD), Some(Expected::Present)),
+            Self::Release => (Some(Value::Initial), Some(Expected::Present)),
         };
         Operation { writes, expects }
     }
@@ -116,6 +122,9 @@ impl World {
             }
             (Phase::Waiting, 0) => {
                 let value = operation.writes?;
+                if self.judges_the_lock_early(at) && value_of(self.newest(ALL)) == HELD {
+                    return None;
+                }
                 self.register.begin(at, operation);
                 if operation.expects.is_none() {
                     self.reserved += 1;
@@ -290,9 +299,14 @@ impl World {
 
     fn check(&mut self, at: usize, operation: Operation, members: Members) -> Option<Phase> {
         let found = self.read(members);
-        if Some(value_of(found)) != operation.expects {
+        let overlooks_hold = value_of(found) == HELD && self.judges_the_lock_early(at);
+        if !operation.applies_to(value_of(found)) && !overlooks_hold {
             self.register.refuse(at, value_of(found));
             return Some(Phase::Done);
+        } else if operation.writes == Some(value_of(found))
+            && !self.obeys(Rule::UnchangedLocksAreWritten)
+        {
+            return Some(self.end(at, value_of(found)));
         }
         let mut base = found.map_or(((0, 0), 0), |found| (found.order, found.step));
         if value_of(found) == Value::Absent && self.obeys(Rule::StepFromFloor) {
@@ -303,6 +317,10 @@ impl World {
         let claim = Claim { proposer: at, write, is_done: false };
         self.clients[at].proposed = true;
         Some(if self.obeys(Rule::Claims) { Phase::Accept(claim) } else { Phase::Commit(claim, 0) })
+    }
+
+    fn judges_the_lock_early(&self, at: usize) -> bool {
+        self.clients[at].request == Request::Remove && !self.obeys(Rule::LocksAreReadUnderTheClaim)
     }
 
     fn vet(&mut self, at: usize, members: Members) -> Option<Phase> {

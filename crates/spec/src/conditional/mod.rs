@@ -20,6 +20,8 @@ const PROMISES: &str = "the promises hold";
 pub struct Bounds {
     /// Whether the key has a value at first.
     pub starts_present: bool,
+    /// Whether that has a legal hold.
+    pub starts_held: bool,
     /// Each is made at most once, at any time, by a client of its own.
     pub requests: Vec<Request>,
     /// Each may happen once.
@@ -36,12 +38,24 @@ impl Bounds {
     /// With every rule, on a key that has a value.
     pub fn new(requests: &[Request], faults: &[Fault]) -> Self {
         let (requests, faults) = (requests.to_vec(), faults.to_vec());
-        Self { starts_present: true, requests, faults, opening: Vec::new(), omitted: None }
+        Self {
+            starts_present: true,
+            starts_held: false,
+            requests,
+            faults,
+            opening: Vec::new(),
+            omitted: None,
+        }
     }
 
     /// The same, on a key that has never had one.
     pub fn absent(requests: &[Request], faults: &[Fault]) -> Self {
         Self { starts_present: false, ..Self::new(requests, faults) }
+    }
+
+    /// The same, on a value with a legal hold.
+    pub fn held(requests: &[Request], faults: &[Fault]) -> Self {
+        Self { starts_held: true, ..Self::new(requests, faults) }
     }
 
     /// How many states it saw, and a run that breaks a promise if there is one.

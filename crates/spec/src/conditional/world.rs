@@ -9,6 +9,9 @@ use crate::register::Register;
 
 const MEMBERS: usize = 3;
 
+/// The first value, with a legal hold.
+pub(super) const HELD: Value = Value::Of(u8::MAX);
+
 /// One bit for each member.
 pub(super) type Members = u8;
 pub(super) const ALL: Members = 0b111;
@@ -122,7 +125,8 @@ pub struct World {
 
 impl World {
     pub(super) fn new(bounds: &Bounds) -> Self {
-        let first = Record { order: (1, 1), step: 0, born: 1, value: Value::Initial };
+        let value = if bounds.starts_held { HELD } else { Value::Initial };
+        let first = Record { order: (1, 1), step: 0, born: 1, value };
         let held = bounds.starts_present.then_some(first);
         Self {
             epoch: 1,

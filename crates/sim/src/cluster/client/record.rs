@@ -3,7 +3,7 @@
 //! The history has each register by itself. In a run with versions, the stacks also have each name.
 
 use cairn_bench::history::{Action, Condition, Outcome};
-use cairn_cluster::{Address, Deletion, Error, ObjectInfo, VersionId, key};
+use cairn_cluster::{Address, Deletion, Error, ObjectInfo, ObjectLock, VersionId, key};
 use cairn_model::versions::{self as model, Content, Tags};
 use cairn_store::{Key, Version};
 
@@ -17,17 +17,19 @@ pub(super) struct Written {
     version: Version,
     /// A delete has none in a bucket that has never had versions.
     id: Option<VersionId>,
+    /// `None` for a delete.
+    lock: Option<ObjectLock>,
 }
 
 impl From<ObjectInfo> for Written {
     fn from(info: ObjectInfo) -> Self {
-        Self { version: info.version, id: Some(info.version_id) }
+        Self { version: info.version, id: Some(info.version_id), lock: Some(info.lock()) }
     }
 }
 
 impl From<Deletion> for Written {
     fn from(Deletion { version, marker }: Deletion) -> Self {
-        Self { version, id: marker }
+        Self { version, id: marker, lock: None }
     }
 }
 
@@ -73,8 +75,10 @@ impl Client {
         start: u64,
         answer: Result<(&ObjectInfo, Option<Tags>), Error>,
     ) {
-        let read =
-            |id, info| self.world.history.read(self.node, &self.register(name, id), start, info);
+        let read = |id, info| {
+            self.world.history.read(self.node, &self.register(name, id), start, info);
+            self.note_lock(&self.register(name, id), Some(start), info.map(ObjectInfo::lock));
+        };
         let shows = |version: model::Version<_>, tags| match asked.map(model_id) {
             Some(id) => {
                 assert_eq!(version.id, id, "another version was served than was asked for");
@@ -88,6 +92,7 @@ impl Client {
                 shows(model_version(info), tags)
             }
             (Err(Error::DeleteMarker { version_id, .. }), _) => {
+                self.note_lock(&self.register(name, version_id), Some(start), None);
                 shows(model::Version { id: model_id(version_id), content: Content::Marker }, None)
             }
             (Err(Error::NoSuchKey), None) | (Err(Error::NoSuchVersion), Some(_)) => {
@@ -123,10 +128,11 @@ impl Client {
         let written = write(&test).await.map(T::into);
         tracing::info!("{name}: {action:x?} gives {written:?}");
         match written {
-            Ok(Written { version, id }) => {
+            Ok(Written { version, id, lock }) => {
                 let register = key::register(&null, id.unwrap_or_default());
                 history.acknowledge(history.moved(ticket, &register), version);
                 oracle::check_acknowledgement(&self.world, &register, version);
+                lock.into_iter().for_each(|lock| self.note_new_lock(&register, start, lock));
             }
             Err(error) => history.fail(ticket, is_refusal(error)),
         }
@@ -159,6 +165,12 @@ pub(super) fn is_refusal(error: Error) -> bool {
     use Error::{ConditionFailed, Conflict, InvalidPart, NoSuchUpload, TooLarge, WrongLength};
     matches!(
         error,
-        ConditionFailed { .. } | Conflict | InvalidPart(_) | NoSuchUpload | TooLarge | WrongLength
+        ConditionFailed { .. }
+            | Conflict
+            | InvalidPart(_)
+            | NoSuchUpload
+            | TooLarge
+            | WrongLength
+            | Error::Locked(_)
     )
 }

@@ -53,7 +53,13 @@ impl Client {
             let line = client.line(&name, start, remove(None));
             let ticket =
                 history.begin_write(client.node, &register, Action::Delete(Outcome::Unknown));
-            let deleted = node.delete_version(&client.bucket, &name, id, None).await;
+            let delete = node.delete_version_past(client.bypass, &client.bucket, &name, id, None);
+            let address = Address { name: &name, version_id: Some(id) };
+            let deleted = client.waiving(address, client.bypass, delete).await;
+            // A null version may have been put again by now.
+            if deleted.is_ok() && id != VersionId::Null {
+                client.note_lock(&register, None, None);
+            }
             tracing::info!("{name}: the delete of {:?} gives {deleted:?}", model_id(id));
             match deleted {
                 Ok(Some(deletion)) => {
@@ -126,7 +132,7 @@ impl Client {
         self.ask(async move |client, node| {
             let source = node.get(&client.bucket, &name, ByteRange::Nothing.into()).await?.info;
             let value = client.world.history.new_value(source.size_bytes);
-            let put = node.put(&client.bucket, &name, value.size_bytes);
+            let put = node.put(&client.bucket, &name, value.size_bytes).with_lock(client.lock);
             let put = send_body(put, value.bytes(0..value.size_bytes)).await?;
             let action =
                 Action::PutIf(Condition::Is(Value::of(&source).id), value.id, Outcome::Unknown);

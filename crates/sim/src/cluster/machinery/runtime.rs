@@ -25,6 +25,11 @@ impl SimRuntime {
         Self { process, wall_error_ms: AtomicI64::new(0) }
     }
 
+    /// What a wall clock shows that is right.
+    pub fn right_ms() -> u64 {
+        DAWN_MS + executor::now().as_millis() as u64
+    }
+
     /// Makes the wall clock wrong by this much, either way.
     pub fn set_wall_error_ms(&self, error_ms: i64) {
         self.wall_error_ms.store(error_ms, Ordering::Relaxed);
@@ -37,8 +42,7 @@ impl Runtime for SimRuntime {
     }
 
     fn wall_ms(&self) -> u64 {
-        let right_ms = DAWN_MS + executor::now().as_millis() as u64;
-        right_ms.saturating_add_signed(self.wall_error_ms.load(Ordering::Relaxed))
+        Self::right_ms().saturating_add_signed(self.wall_error_ms.load(Ordering::Relaxed))
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

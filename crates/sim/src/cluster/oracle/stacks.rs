@@ -247,7 +247,7 @@ fn check_between_lapses(
 
 /// When a limit first applied to a write of `register` that an answer has named, or may have rested
 /// on. A get of the name does not say which tombstones it has passed.
-fn first_lapse(world: &World, register: &Key) -> Option<(u64, Excuse)> {
+pub(super) fn first_lapse(world: &World, register: &Key) -> Option<(u64, Excuse)> {
     let (limits, now) = (Limits::of(world, register), executor::now());
     let copies = limits.copies.with_twins(register);
     let versions = BTreeSet::from_iter(copies.entries(now).map(|it| it.version));

@@ -105,12 +105,13 @@ impl Storm {
     }
 
     pub(super) async fn clock_jump(&self) {
-        let Some(life) = self.target().life() else { return };
+        let machine = self.target();
+        let Some(life) = machine.life() else { return };
         let jump = dice::up_to(ms(3_600_000));
         match dice::within(0..3) {
             0 => life.process.leap(jump / 100),
-            1 => life.runtime.set_wall_error_ms(jump.as_millis() as i64),
-            _ => life.runtime.set_wall_error_ms(-(jump.as_millis() as i64)),
+            1 => self.world.set_wall_error_ms(machine.id, jump.as_millis() as i64),
+            _ => self.world.set_wall_error_ms(machine.id, -(jump.as_millis() as i64)),
         }
     }
 }

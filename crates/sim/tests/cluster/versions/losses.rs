@@ -9,7 +9,7 @@ use super::*;
 use crate::recovery::forgotten_floors::{folders, go_back};
 
 /// Flips a bit in the version of 200 bytes that `node` took last.
-fn rot_newest(stage: &Stage, node: NodeId) {
+pub fn rot_newest(stage: &Stage, node: NodeId) {
     let drive = stage.machine(node).drives().remove(0);
     let store = drive.contents().autopsy();
     let entries = store.entries.iter().filter(|(it, _)| key::null_of(it) == stage.store_key(KEY));

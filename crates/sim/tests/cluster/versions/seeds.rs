@@ -69,3 +69,24 @@ fn an_old_claim_to_delete_the_null_version_writes_nothing_beneath_a_dropped_tomb
     let run = |run| simulate(Run { has_versions: true, ..run });
     Campaign::new(424_789_376_242_822, 1).run(run).expect_no_violation();
 }
+
+fn with_locks(run: Run) -> Run {
+    Run { has_versions: true, has_locks: true, ..run }
+}
+
+#[test]
+fn random_runs_race_deletes_against_locks_and_none_gets_past() {
+    let counters = Campaign::new(0, 100).run(|run| simulate(with_locks(run))).expect_no_violation();
+    for path in
+        ["acknowledged changes of locks", "races that the delete won", "races that the lock won"]
+    {
+        assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
+    }
+}
+
+#[test]
+fn random_runs_notice_a_delete_that_reads_the_lock_too_early() {
+    let rule = Rule::LocksAreReadUnderTheClaim;
+    let without = |run| simulate(Run { omit: Some(rule), ..with_locks(run) });
+    expect_broken_promise(rule, &Campaign::new(0, 500).run(without));
+}
