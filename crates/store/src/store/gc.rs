@@ -187,11 +187,11 @@ impl Store {
         true
     }
 
-    /// The moves that a hard disk has in flight can fill several extents, and free none until they
-    /// are recorded. So further copies wait rather than take the room that those records need.
+    /// The moves in flight can fill several extents, and free none until they are recorded. So
+    /// further copies wait rather than take the room that those records need.
     fn may_take_output_extent(&self) -> bool {
         let is_short = self.medium.extents.free_count() <= self.reserve_for(Need::Record);
-        let awaits_records = is_short && self.seeks() && !self.gc.moves.is_empty();
+        let awaits_records = is_short && !self.gc.moves.is_empty();
         self.has_room(Need::GcOutput) && !awaits_records
     }
 
