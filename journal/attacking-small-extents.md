@@ -13,6 +13,8 @@ So the moves could not be recorded, and freed nothing, until the waiting puts we
 Now a hard disk that is down to the reserve for records takes a new extent for copies only when the earlier ones are recorded. Flash, and any disk with more room, behave as before. The cost on such a full disk was not timed.
 Two other ways were not built. A larger reserve would cost every disk capacity. Short moves when room is short would cost seeks just when collection must keep up.
 
+**Leaving flash out was a wrong guess.** CI's fresh seeds met the same stall on a disk that was taken for flash: seed 555553337731835, one in about 136,000. Nine short moves were in flight, and had filled three extents. The rule now holds on every disk.
+
 Both seeds fail without the change, and have no stall with it. `slow_copies_on_a_full_hard_disk_leave_room_for_their_records` holds the copies back, and needs no seed. Without the change it sees 3 free extents, under a watermark of 7.
 3,800 runs that were picked for large bodies, and put on hard disks, pass with the change. That says little about this fault, as 2,000 such runs also pass without it.
 
