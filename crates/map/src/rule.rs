@@ -141,11 +141,13 @@ pub enum Rule {
     VersioningInCatalogs,
     /// One member does not answer alone if a node in reach has seen more than the registry has.
     LoneReadsHearTheNodes,
+    /// A read does without the joining disk only if a member has settled the version.
+    OnlySettledVersionsSkipTheJoiner,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 66] = [
+    pub const ALL: [Self; 67] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -212,5 +214,6 @@ impl Rule {
         Self::NullIsNotLifted,
         Self::VersioningInCatalogs,
         Self::LoneReadsHearTheNodes,
+        Self::OnlySettledVersionsSkipTheJoiner,
     ];
 }

@@ -44,9 +44,8 @@ impl World {
         let Attempt { view, record, heard, .. } = self.attempt(client)?;
         let disk = heard.iter().next()?;
         // The coordinator may be the one that acknowledged it.
-        let is_committed = record.is_none_or(|it| it.value == Value::Initial)
+        let is_committed = self[disk].has_settled(record)
             || record == self.past.acknowledged
-            || (record <= self[disk].settled && self[disk].settled == self[disk].newest())
             || !self.obeys(Rule::LoneVersionsAreCommitted);
         let stands =
             is_committed && self.current.map.bears_out(&view.map, view.partition, disk.id());

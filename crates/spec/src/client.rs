@@ -50,6 +50,10 @@ impl World {
                             _ => actions.push(Action::Store(client, disk)),
                         }
                     }
+                    if *phase == Phase::ReadRepairing && view.entry.moving.is_some() {
+                        let members = view.seats().iter().filter(|&disk| holders.contains(disk));
+                        actions.extend(members.map(|disk| Action::AskIfSettled(client, disk)));
+                    }
                     actions.extend(
                         view.is_outdated_by(&self.current).then_some(Action::Refresh(client)),
                     );
@@ -96,6 +100,15 @@ impl World {
         self.advance(client, attempt)
     }
 
+    /// The question names no epoch, as what is committed stays so.
+    pub(crate) fn ask_if_settled(&mut self, client: usize, disk: Disk) -> Option<()> {
+        let attempt = self.attempt(client).filter(|it| it.phase == Phase::ReadRepairing)?;
+        let is_settled = self[disk].has_settled(attempt.record)
+            || !self.obeys(Rule::OnlySettledVersionsSkipTheJoiner);
+        (is_settled && !self[disk].destroyed).then_some(())?;
+        self.advance(client, Attempt { skips_joiner: true, ..attempt })
+    }
+
     pub(crate) fn write(&mut self, client: usize, disk: Disk, flush: bool) -> Option<()> {
         let mut attempt = self.attempt(client).filter(|it| it.phase.writes())?;
         let replica = self.reach(disk, &attempt.view)?;
@@ -129,17 +142,14 @@ impl World {
     /// An attempt from an earlier epoch that too many disks would refuse can only start over.
     pub(crate) fn retry_hopeless_attempts(&mut self) {
         for client in 0..self.clients.len() {
-            let Client::Busy(Attempt { request, view, phase, record, heard, holders, .. }) =
-                &self.clients[client]
-            else {
-                continue;
-            };
+            let Client::Busy(attempt) = &self.clients[client] else { continue };
+            let Attempt { request, view, phase, heard, holders, .. } = attempt;
             let willing = self.willing(view);
             let (heard, holders) = (heard.union(willing), holders.union(willing));
             let hopeful = match phase {
                 Phase::Asking | Phase::Reserving => view.is_read_quorum(heard),
                 Phase::Committing => view.is_committed(holders),
-                Phase::ReadRepairing => self.may_show(view, *record, holders),
+                Phase::ReadRepairing => self.may_show(attempt, holders),
             };
             if !hopeful && !request.is_lone() && view.epoch < self.current.epoch {
                 self.refresh(client);
@@ -154,7 +164,7 @@ impl World {
 
     /// Takes a request as far as it can go without another message.
     fn advance(&mut self, client: usize, attempt: Attempt) -> Option<()> {
-        let Attempt { request, ref view, phase, record, highest, heard, holders } = attempt;
+        let Attempt { request, ref view, phase, record, highest, heard, holders, .. } = attempt;
         self.clients[client] = match phase {
             Phase::Asking if view.is_read_quorum(heard) => {
                 let next = match request.writes(client) {
@@ -174,7 +184,7 @@ impl World {
             Phase::Reserving if view.is_read_quorum(heard) => {
                 Client::Busy(Attempt::new(request, view.clone(), Phase::Committing, record))
             }
-            Phase::ReadRepairing if self.may_show(view, record, holders) => {
+            Phase::ReadRepairing if self.may_show(&attempt, holders) => {
                 let value = answer(view, record);
                 self.past.acknowledged = self.past.acknowledged.max(value.and(record));
                 self.end(client, &attempt, value)
@@ -199,10 +209,12 @@ impl World {
     }
 
     /// A get may show what a put could acknowledge. Every member has what is below the floor.
-    fn may_show(&self, view: &View, record: Holding, holders: Disks) -> bool {
+    fn may_show(&self, attempt: &Attempt, holders: Disks) -> bool {
+        let Attempt { view, record, .. } = attempt;
         let is_young = record.is_some_and(|record| record.epoch >= view.floor);
         match is_young && self.obeys(Rule::ReadsNeedEverySeat) {
             _ if !self.obeys(Rule::ReadRepair) => true,
+            true if attempt.skips_joiner => view.is_committed_by_members(holders),
             true => view.is_committed(holders),
             false => view.is_write_quorum(holders),
         }

@@ -134,6 +134,12 @@ impl Replica {
         self.durable.max(self.unflushed)
     }
 
+    /// Whether it says that `holding`, or a later write, is committed.
+    pub(crate) fn has_settled(&self, holding: Holding) -> bool {
+        holding.is_none_or(|it| it.value == Value::Initial)
+            || (holding <= self.settled && self.settled == self.newest())
+    }
+
     pub(crate) fn receive(&mut self, holding: Holding) {
         if holding > self.newest() {
             self.unflushed = holding;

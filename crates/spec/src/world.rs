@@ -98,6 +98,7 @@ impl World {
             Action::Store(client, disk) => next.write(client, disk, true),
             Action::Refresh(client) => next.refresh(client),
             Action::AnswerAlone(client) => next.answer_alone(client),
+            Action::AskIfSettled(client, disk) => next.ask_if_settled(client, disk),
             Action::Flush(disk) => self[disk].unflushed.map(|_| next[disk].flush()),
             Action::Straggle(disk, which) => next.straggle(disk, which),
             Action::DropTombstone(disk) => next.drop_tombstone(disk),

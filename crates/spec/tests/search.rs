@@ -46,6 +46,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::LoneReadsAskTheRegistry => Bounds::new(&[Put, GetAlone], &[MarkBehind, Lag]),
         Rule::LoneVersionsAreCommitted => Bounds::new(&[Put, GetAlone], &[]),
         Rule::SettlingNeedsEverySeat => Bounds::new(&[Put, Settle, GetAlone], &[]),
+        Rule::OnlySettledVersionsSkipTheJoiner => Bounds::new(&[Put, Get], &[Move]),
         // This takes a million states, and is in the deep suite. `stories.rs` misses it.
         Rule::SettlingInOneEpoch => return None,
         // The model's registry is never restored. The simulator's `lone_members` tests miss this.

@@ -329,3 +329,34 @@ fn a_member_does_not_settle_a_write_by_a_behind_record_that_a_round_is_clearing(
     let settled = story(Some(Rule::SettlingInOneEpoch)).then([Ask(1, C), Ask(2, A)]);
     assert!(!settled.violated && settled.then([AnswerAlone(2)]).violated);
 }
+
+/// Client 0 has chosen the version for its put. Client 1 settles, and client 2 gets.
+fn writing_and_settling(omitted: Option<Rule>) -> Story {
+    let requests = [Request::Put, Request::Settle, Request::Get];
+    Story::new(&requests, omitted).then([Ask(0, A), Ask(0, B)])
+}
+
+#[test]
+fn a_get_of_a_version_that_was_settled_before_a_move_does_without_the_joining_disk() {
+    let put = writing_and_settling(None).then([A, B, C].map(|disk| Store(0, disk)));
+    let settled = put.then([A, B, C].map(|disk| Ask(1, disk)));
+    let story = settled.then([Fault(Destroy(C)), Rebuild(C, D), Ask(2, A), Ask(2, B)]);
+    assert!(story.world.is_under_way(2));
+    let story = story.then([AskIfSettled(2, A)]);
+    assert!(!story.world.is_under_way(2));
+    story.round(D, &[A, B]).then([Destroy(A), Destroy(B)].map(Fault)).ends_with(NEW);
+}
+
+#[test]
+fn a_get_waits_for_the_joining_disk_if_its_round_has_missed_an_unfinished_put() {
+    let story = |omitted| {
+        let copied = writing_and_settling(omitted).then([Fault(Destroy(C)), Rebuild(C, D)]);
+        let unfinished = copied.copies(D, &[A, B]).then([Store(0, A), Store(0, B)]);
+        unfinished.then([Ask(1, A), Ask(1, B), Ask(2, A), Ask(2, B)])
+    };
+    assert!(story(None).refuses(AskIfSettled(2, A)));
+    story(None).then([Store(2, D), FinishRound(D)]).ends_with(NEW);
+    for rule in [Rule::OnlySettledVersionsSkipTheJoiner, Rule::SettlingNeedsEverySeat] {
+        story(Some(rule)).then([AskIfSettled(2, A), FinishRound(D)]).goes_wrong(None);
+    }
+}
