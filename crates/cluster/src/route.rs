@@ -15,6 +15,9 @@ pub(crate) const MAX_SEATS: usize = REPLICAS + 1;
 /// A disk's place in [`Members::disks`].
 pub(crate) type Seat = usize;
 
+/// The seat of the disk that is joining, during a move.
+pub(crate) const JOINER: Seat = REPLICAS;
+
 /// The member that gets of `key` ask first, whoever asks, so that the nodes' caches add up.
 /// All versions of a name have the same.
 pub(crate) fn home_seat(key: &Key) -> Seat {

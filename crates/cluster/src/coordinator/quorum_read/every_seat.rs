@@ -1,12 +1,18 @@
 //! Making sure that a read's answer is [committed](crate::coordinator::committed).
 
+use std::future::ready;
 use std::time::Duration;
 
+use cairn_map::{REPLICAS, Rule};
 use cairn_store::Stat;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 
-use super::{Goal, QuorumRead};
+use super::{Goal, QuorumRead, patience};
 use crate::coordinator::behind::{Lacking, StragglerWait};
+use crate::coordinator::tally::version;
 use crate::message::Refusal;
+use crate::route::{JOINER, Seat};
 
 impl QuorumRead<'_> {
     pub(super) fn needs_every_seat(&self, stat: &Stat) -> bool {
@@ -25,13 +31,18 @@ impl QuorumRead<'_> {
     /// Finishes what the writer of `stat` may have left undone: a quorum has it, and every other
     /// seat must get it too, or be put on record as behind.
     pub(super) async fn await_the_rest(&mut self, stat: Stat) -> Result<(), Refusal> {
+        let skips_joiner = self.may_lack(JOINER, stat) && Box::pin(self.is_settled(stat)).await;
         let mut stragglers = StragglerWait::new(self.coordinator, Duration::ZERO, self.deadline);
         loop {
             let (route, holding) = (&self.calls.route, Some(stat));
             let lacking = self.tally.lacking(route, &holding);
+            let lacking = lacking.filter(|&seat| !(skips_joiner && seat == JOINER));
             let lacking: Lacking = lacking.map(|seat| (seat, self.asked[seat].refusal)).collect();
             if lacking.is_empty() {
-                self.coordinator.committed.insert(self.key, stat.version);
+                // Votes on a name's top say less of its register than a member that has settled it.
+                let register = self.calls.register_of(self.key, stat.version);
+                let key = if skips_joiner { register } else { self.key };
+                self.coordinator.committed.insert(key, stat.version);
                 return Ok(());
             }
             for &(seat, _) in &lacking {
@@ -47,5 +58,30 @@ impl QuorumRead<'_> {
                 self.record(seat, response);
             }
         }
+    }
+
+    fn may_lack(&self, seat: Seat, stat: Stat) -> bool {
+        self.tally.lacking(&self.calls.route, &Some(stat)).any(|lacking| lacking == seat)
+    }
+
+    /// Whether a member knows `stat` to be committed. A joining disk then has it by the end of its
+    /// round, or is marked as behind. Any other version may be a failed put that the round has missed.
+    async fn is_settled(&mut self, stat: Stat) -> bool {
+        let (coordinator, node, map) = (self.coordinator, &self.calls.node, &self.calls.node.map());
+        if !map.obeys(Rule::OnlySettledVersionsSkipTheJoiner) {
+            return true;
+        }
+        let entry = &[(self.calls.register_of(self.key, stat.version).clone(), stat.version)];
+        let has = |&seat: &Seat| version(&self.tally.holding(seat)) >= Some(stat.version);
+        let holders = (0..REPLICAS).filter(has).map(|seat| self.calls.route.disks[seat].disk);
+        let answers: FuturesUnordered<_> =
+            holders.map(|disk| coordinator.are_committed(map, disk, entry)).collect();
+        let any_knows = answers.any(|answer| ready(answer.is_ok_and(|each| each == [true])));
+        let limit = patience(&node.config).min(self.deadline - node.now());
+        let is_settled = node.env.runtime.within(limit, any_knows).await == Some(true);
+        if is_settled {
+            tracing::debug!(path = "read-without-joiner");
+        }
+        is_settled
     }
 }

@@ -6,6 +6,7 @@ pub mod counterexamples;
 pub mod failed_completions;
 pub mod failed_puts;
 pub mod horizon;
+pub mod joiners;
 pub mod late_news;
 pub mod listings;
 pub mod stranded_bodies;
