@@ -6,7 +6,7 @@ use cairn_map::Rule;
 
 use crate::client::answer;
 use crate::progress::{Attempt, Client};
-use crate::{Action, Disk, Request, Value, World};
+use crate::{Action, Disk, Request, World};
 
 impl World {
     pub(crate) fn lone_actions(&self, client: usize, attempt: &Attempt, actions: &mut Vec<Action>) {

@@ -1,6 +1,6 @@
 //! Getting a read's bytes: from which member, and which to keep of those that come.
 
-use cairn_store::{Stat, Version};
+use cairn_store::Version;
 use smallvec::SmallVec;
 
 use super::{Opened, QuorumRead};

@@ -6,7 +6,7 @@ use cairn_map::REPLICAS;
 use futures::future::{Either, FusedFuture, FutureExt, select};
 
 use super::{QuorumRead, patience};
-use crate::coordinator::calls::CallEvent;
+use crate::coordinator::calls::{CallEvent, Calls};
 use crate::coordinator::confirm::{confirm, witnesses};
 use crate::coordinator::tally::{Holding, version};
 use crate::message::Refusal;
