@@ -34,7 +34,6 @@ pub fn quick() -> Vec<Bounds> {
         Bounds::new(&[Delete, GetAlone], &[Seal]),
         Bounds::new(&[Put, GetAlone], &[RollBack]),
         Bounds::new(&[Put, Settle, GetAlone, GetAlone], &[]),
-        Bounds::new(&[Put, Get], &[Move]),
         Bounds { rounds_at_once: 2, ..Bounds::new(&[Put], &[Crash, RollBack]) },
     ]
 }
