@@ -141,6 +141,8 @@ pub enum Rule {
     VersioningInCatalogs,
     /// One member does not answer alone if a node in reach has seen more than the registry has.
     LoneReadsHearTheNodes,
+    /// A read does without the joining disk only if a member has settled the version.
+    OnlySettledVersionsSkipTheJoiner,
     /// A delete by id judges the lock that it finds under its ballot, and not one from before.
     LocksAreReadUnderTheClaim,
     /// A lock is written even if the version has it already, which ends any failed request to lift it.
@@ -155,7 +157,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 71] = [
+    pub const ALL: [Self; 72] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -222,6 +224,7 @@ impl Rule {
         Self::NullIsNotLifted,
         Self::VersioningInCatalogs,
         Self::LoneReadsHearTheNodes,
+        Self::OnlySettledVersionsSkipTheJoiner,
         Self::LocksAreReadUnderTheClaim,
         Self::UnchangedLocksAreWritten,
         Self::RetentionByClusterTime,
