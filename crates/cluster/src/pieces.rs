@@ -199,13 +199,25 @@ pub(crate) fn checksum(bytes: &Bytes) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use cairn_store::Attributes;
-
     use std::num::NonZeroU32;
 
-    use cairn_store::ObjectStat;
+    use cairn_store::{Attributes, ObjectStat};
 
     use super::*;
+    use crate::{ObjectExtension, ObjectLock};
+
+    #[test]
+    fn a_version_with_another_lock_has_the_same_bytes_and_a_marker_does_not() {
+        let entry = |step, extension| {
+            let attributes = Attributes { extension, ..Attributes::default() };
+            let object = ObjectStat { size_bytes: 0, attributes, damaged: false, position: 1 };
+            Stat { version: Version { step, ..Version::default() }, object: Some(object) }
+        };
+        let (first, held) =
+            (entry(0, Default::default()), ObjectLock { retention: None, legal_hold: Some(true) });
+        assert!(is_retagged(entry(1, held.into()), first));
+        assert!(!is_retagged(entry(1, ObjectExtension::DeleteMarker.into()), first));
+    }
 
     /// Copies with one key and version are taken to be equal, and each mends the other.
     #[test]

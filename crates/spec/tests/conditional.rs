@@ -31,9 +31,8 @@ fn the_promises_hold_in_every_state() {
 fn no_racing_or_failed_request_gets_past_a_legal_hold() {
     for bounds in [
         Bounds::new(&[Remove, Hold, Get], &[Fail]),
-        Bounds::new(&[Remove, Hold, Sweep], &[Fail]),
-        Bounds::new(&[Remove, Hold], &[Fail, Restart, Seal]),
-        Bounds::held(&[Release, Hold], &[Fail, Seal, Leave]),
+        Bounds::new(&[Remove, Hold], &[Fail, Restart]),
+        Bounds::held(&[Release, Hold], &[Fail, Seal]),
     ] {
         expect_no_fault(&bounds);
     }
@@ -45,7 +44,9 @@ fn the_promises_hold_with_more_requests_and_faults() {
     for bounds in [
         Bounds::new(&[Replace, Replace, Remove], &[Fail]),
         Bounds::new(&[Remove, Create, Create], &[Seal]),
-        Bounds::held(&[Release, Hold, Remove], &[Fail]),
+        Bounds::new(&[Remove, Hold, Sweep], &[Fail]),
+        Bounds::new(&[Remove, Hold], &[Fail, Restart, Seal]),
+        Bounds::held(&[Release, Hold], &[Fail, Seal, Leave]),
         Bounds::new(&[Put, Replace, Remove], &[Fail, Restart]),
         Bounds::new(&[Replace, Delete, Get], &[Seal, Expire, Leave]),
         Bounds::new(&[Delete, Create], &[Fail, Seal, Expire, Restart]),
