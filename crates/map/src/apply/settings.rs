@@ -156,7 +156,7 @@ mod tests {
     proptest! {
         #[test]
         fn a_recalled_lock_undoes_the_suspension_by_a_map_that_had_forgotten_it(
-            order in Just(Vec::from_iter(0..5)).prop_shuffle(),
+            order in Just(Vec::from_iter(0..7)).prop_shuffle(),
         ) {
             let mut lost = with_bucket(false);
             let backup = lost.clone();
