@@ -65,7 +65,7 @@ impl Cli {
             Program::Dev(args) => return Ok(log_failure(dev::run(args))),
             Program::Setup(args) => setup::run(args)?,
             Program::Node(args) => return Ok(log_failure(node::run(args))),
-            Program::Admin(args) => operator::run(args)?,
+            Program::Admin(args) => return operator::run(args),
             Program::Bench(args) => return cairn_bench::bench(*args),
             Program::Verify(args) => return operator::verify(args),
             Program::CheckDisk(args) => return offline::run(&args),

@@ -74,6 +74,7 @@ impl Checksum {
             is_never_restored: value,
             rebuild_skips: value,
             branches: table,
+            maintenance: map,
         }
         Self(sum.total.to_le_bytes())
     }

@@ -55,6 +55,8 @@ impl Change {
             | Self::RemoveNode { .. }
             | Self::AddDisk { .. }
             | Self::SetDraining { .. }
+            | Self::StartMaintenance { .. }
+            | Self::EndMaintenance { .. }
             | Self::SetPresence { .. }
             | Self::LoseDisk { .. }
             | Self::RemoveDisk { .. }

@@ -1,13 +1,19 @@
 //! The front door on its port.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use cairn_cluster::Coordinator;
+use futures::FutureExt;
+use hyper::body::Incoming;
+use hyper::header::{CONNECTION, HeaderValue};
+use hyper::{Request, Response};
 use prometheus_client::registry::Registry;
 
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
-use crate::{Clients, Config, Limits, Listener};
+use crate::{Clients, Config, Connection, Handler, Limits, Listener};
 
 /// Serves S3 for one node.
 pub struct Server {
@@ -15,6 +21,7 @@ pub struct Server {
     config: Config,
     metrics: Arc<Metrics>,
     clients: Arc<Clients>,
+    stop_notice: Duration,
 }
 
 impl Server {
@@ -30,14 +37,50 @@ impl Server {
             config: config.clone(),
             metrics: Arc::new(Metrics::register(registry)),
             clients: Clients::new("s3", limits, registry),
+            stop_notice: Duration::ZERO,
         }
+    }
+
+    /// Has it serve for so long after it is told to stop, so that a balancer can take it out first.
+    pub fn with_stop_notice(self, stop_notice: Duration) -> Self {
+        Self { stop_notice, ..self }
     }
 
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
     /// grace. Stop the node only after this returns.
     pub async fn serve(self, listener: Listener, stop: impl Future<Output = ()>) {
-        let Self { coordinator, config, metrics, clients } = self;
+        let Self { coordinator, config, metrics, clients, stop_notice } = self;
         let frontend = Frontend::new(coordinator, &config, listener.tls.is_some(), metrics);
-        listener.serve(Arc::new(frontend), clients, stop).await;
+        let handler = Arc::new(Stoppable { frontend, is_stopping: AtomicBool::new(false) });
+        let stop = async {
+            stop.await;
+            handler.is_stopping.store(true, Relaxed);
+            tokio::time::sleep(stop_notice).await;
+        };
+        listener.serve(handler.clone(), clients, stop).await;
+    }
+}
+
+/// During the notice, each answer ends its connection. One that was kept open would later be closed
+/// under its client, perhaps with a request on the way.
+struct Stoppable {
+    frontend: Frontend,
+    is_stopping: AtomicBool,
+}
+
+impl Handler for Stoppable {
+    type Body = <Frontend as Handler>::Body;
+
+    fn answer(
+        &self,
+        request: Request<Incoming>,
+        connection: &Arc<Connection>,
+    ) -> impl Future<Output = Response<Self::Body>> + Send {
+        self.frontend.answer(request, connection).map(|mut response| {
+            if self.is_stopping.load(Relaxed) {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     }
 }

@@ -11,6 +11,7 @@ pub const STATUS_PATH: &str = "/v1/status";
 pub const JOBS_PATH: &str = "/v1/jobs";
 pub const LOCATE_PATH: &str = "/v1/locate";
 pub const VERIFY_PATH: &str = "/v1/verify";
+pub const SAFE_TO_STOP_PATH: &str = "/v1/safe-to-stop";
 pub const COMMANDS_PATH: &str = "/v1/commands";
 
 /// In place of a bucket's name: every bucket, present and future.
@@ -49,6 +50,34 @@ impl fmt::Display for Target {
     }
 }
 
+/// One node, or all those of a zone.
+#[derive(Debug, Clone, clap::Args, Serialize, Deserialize)]
+#[group(required = true, multiple = false)]
+pub struct Nodes {
+    /// The node's name
+    pub node: Option<String>,
+    /// Instead, every node that is now in this zone
+    #[arg(long)]
+    pub zone: Option<String>,
+}
+
+impl fmt::Display for Nodes {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.zone {
+            Some(zone) => write!(f, "the zone {zone}"),
+            None => f.write_str(self.node.as_deref().unwrap_or_default()),
+        }
+    }
+}
+
+/// Whether some nodes can stop now with every key still served.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct StopVerdict {
+    pub safe: bool,
+    /// Why not.
+    pub risks: Vec<String>,
+}
+
 /// Something that an operator asks for.
 #[derive(Debug, Clone, clap::Subcommand, Serialize, Deserialize)]
 #[serde(tag = "command", rename_all = "kebab-case")]
@@ -66,6 +95,19 @@ pub enum Command {
     Drain(Target),
     /// Stops draining disks, and lets them fill again
     Undrain(Target),
+    /// Lets a node or a zone be away for a time without its data being rebuilt elsewhere
+    Maintenance {
+        /// Which
+        #[command(flatten)]
+        #[serde(flatten)]
+        nodes: Nodes,
+        /// For how long from now, such as 30m; at most 7d. Repeat the command to change it
+        #[arg(long = "for", value_name = "TIME", default_value = "1h")]
+        #[serde(rename = "for")]
+        duration: String,
+    },
+    /// Ends a maintenance before its time is up
+    EndMaintenance(Nodes),
     /// Rebuilds what silent disks held, without waiting any longer. They are trusted if they return
     GiveUp(Target),
     /// Gives up the contents of disks for ever
@@ -234,6 +276,9 @@ pub struct NodeStatus {
     pub address: String,
     /// Whether it answered just now.
     pub answers: bool,
+    /// When its maintenance ends, as in RFC 3339, if it is in one.
+    #[serde(default)]
+    pub maintenance_until: Option<String>,
     /// The version of Cairn that it runs, or ran when it last reported.
     #[serde(default)]
     pub build: Option<String>,

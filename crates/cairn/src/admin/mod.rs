@@ -4,6 +4,7 @@
 pub mod api;
 mod commands;
 mod console;
+mod maintenance;
 mod objects;
 mod plots;
 mod status;
@@ -23,8 +24,8 @@ use hyper::body::Incoming;
 use tower::ServiceExt;
 
 use self::api::{
-    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, ObjectName,
-    STATUS_PATH, Status,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes, ObjectName,
+    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict,
 };
 use crate::daemon::{CONTENT_TYPE, Daemon, Metrics};
 use crate::system;
@@ -60,6 +61,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .route(JOBS_PATH, get(jobs))
         .route(COMMANDS_PATH, post(command))
         .route(LOCATE_PATH, get(locate))
+        .route(SAFE_TO_STOP_PATH, get(safe_to_stop))
         .merge(plots::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
@@ -122,6 +124,13 @@ async fn jobs(State(daemon): Shared) -> Answer<Json<Vec<NodeJobs>>> {
 
 async fn locate(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<Json<Location>> {
     status::locate(&daemon, &name.bucket, &name.key).await.map(Json).map_err(unavailable)
+}
+
+async fn safe_to_stop(
+    State(daemon): Shared,
+    Query(nodes): Query<Nodes>,
+) -> Answer<Json<StopVerdict>> {
+    maintenance::judge_stop(&daemon, &nodes).await.map(Json).map_err(unavailable)
 }
 
 async fn command(State(daemon): Shared, Json(command): Json<Command>) -> Answer<Json<Done>> {

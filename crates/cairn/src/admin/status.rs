@@ -127,7 +127,8 @@ async fn node_status(
     disks.sort_by_key(|disk| shortest_first(&disk.path.to_string_lossy()));
     let cairn_map::Node { name, zone, address, .. } = node.clone();
     let (build, max_level) = release.map(|it| (it.build.clone(), it.level.0)).unzip();
-    NodeStatus { name, zone, address, answers, build, max_level, disks }
+    let maintenance_until = super::maintenance::until(map, node.id);
+    NodeStatus { name, zone, address, answers, maintenance_until, build, max_level, disks }
 }
 
 /// Puts `n9` before `n10`, and `sdz` before `sdaa`.

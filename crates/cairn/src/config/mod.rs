@@ -27,6 +27,8 @@ use crate::{secrets, system};
 
 const SMALLEST_DISK: ByteSize = ByteSize::mib(64);
 const INDEX_MEMORY_SHARE: u64 = 4;
+/// Enough for a balancer that checks every second, and takes a node out after three failures.
+const STOP_NOTICE: Duration = Duration::from_secs(5);
 
 /// Paths in it are absolute, and its settings agree with each other.
 #[derive(Deserialize)]
@@ -108,6 +110,8 @@ pub struct Cluster {
     pub first_nodes: Option<usize>,
     #[serde(deserialize_with = "some_duration")]
     pub rebuild_after: Option<Duration>,
+    #[serde(deserialize_with = "some_duration")]
+    stop_notice: Option<Duration>,
     #[serde(deserialize_with = "some_duration")]
     pub seal_every: Option<Duration>,
     #[serde(deserialize_with = "some_duration")]
@@ -332,6 +336,11 @@ impl Storage {
 }
 
 impl Cluster {
+    /// How long a node that is told to stop goes on serving, while it fails its readiness check.
+    pub fn stop_notice(&self) -> Duration {
+        self.stop_notice.unwrap_or(STOP_NOTICE)
+    }
+
     /// For admission control, and for the scheduling of each disk.
     pub fn latency_limits(&self) -> LatencyLimits {
         let mut limits = LatencyLimits::default();
@@ -360,6 +369,10 @@ impl Cluster {
             self.max_level.is_none_or(|it| (Level::FIRST..=Level::LATEST).contains(&it)),
             "`cluster.max_level` must be from 1 to {}",
             Level::LATEST.0
+        );
+        ensure!(
+            self.stop_notice() <= Duration::from_secs(120),
+            "`cluster.stop_notice` must be from 0s to 2m"
         );
         let times = [
             ("rebuild_after", self.rebuild_after),

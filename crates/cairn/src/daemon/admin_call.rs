@@ -41,6 +41,8 @@ pub enum AdminCall {
     Identify,
     /// Answered with whether the node is stopping, and still has requests to finish.
     IsFinishing,
+    /// Answered with whether the node has been told to stop.
+    IsStopping,
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -63,7 +65,7 @@ impl AdminCall {
         Duration::from_secs(match self {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
             Self::IsFinishing => 1,
-            Self::Identify => 3,
+            Self::Identify | Self::IsStopping => 3,
             Self::OpenMissingDisks => 30,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
@@ -118,6 +120,7 @@ impl Daemon {
             AdminCall::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
             AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
             AdminCall::IsFinishing => return Ok(self.is_finishing().into()),
+            AdminCall::IsStopping => return Ok(self.stopping.get().is_some().into()),
             AdminCall::Vitals => return Ok(to_value(self.console.vitals())?),
             AdminCall::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
             AdminCall::Picture(cells) => {

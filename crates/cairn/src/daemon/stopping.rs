@@ -24,7 +24,8 @@ impl Daemon {
                 sleep(ASK_EVERY).await;
             }
         });
-        let _ = timeout(cairn_s3::GRACE.saturating_sub(since.elapsed()), join_all(waits)).await;
+        let limit = self.config.cluster.stop_notice() + cairn_s3::GRACE;
+        let _ = timeout(limit.saturating_sub(since.elapsed()), join_all(waits)).await;
     }
 
     pub(super) fn is_finishing(&self) -> bool {

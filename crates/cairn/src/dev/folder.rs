@@ -140,6 +140,7 @@ impl DevFolder {
         draft.set("storage.profile", &*args.disk_profile);
         draft.set("cluster.first_nodes", i64::from(memory.nodes));
         draft.set("cluster.rebuild_after", REBUILD_AFTER);
+        draft.set("cluster.stop_notice", "0s");
         draft
     }
 

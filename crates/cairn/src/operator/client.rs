@@ -12,8 +12,8 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body};
 
 use crate::admin::api::{
-    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, ObjectName,
-    STATUS_PATH, Status, VERIFY_PATH,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes, ObjectName,
+    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, VERIFY_PATH,
 };
 use crate::daemon::Verification;
 use crate::manifest::{Manifest, ManifestNode};
@@ -67,6 +67,13 @@ impl AdminClient {
     pub(crate) fn locate(&self, name: &ObjectName) -> Result<Location> {
         let request = self.agent(QUESTION_TIMEOUT)?.get(format!("{}{LOCATE_PATH}", self.url));
         let request = request.query("bucket", &name.bucket).query("key", &name.key);
+        self.parse(request.header("authorization", &self.authorization).call())
+    }
+
+    pub(crate) fn judge_stop(&self, Nodes { node, zone }: &Nodes) -> Result<StopVerdict> {
+        let request = self.agent(QUESTION_TIMEOUT)?.get(format!("{}{SAFE_TO_STOP_PATH}", self.url));
+        let names = [("node", node), ("zone", zone)].into_iter();
+        let request = request.query_pairs(names.filter_map(|(key, it)| Some((key, it.as_ref()?))));
         self.parse(request.header("authorization", &self.authorization).call())
     }
 

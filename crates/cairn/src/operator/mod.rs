@@ -1,11 +1,13 @@
 //! `cairn admin`: the operator's commands.
 
 mod client;
+mod safe_to_stop;
 mod tables;
 mod verify;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -75,13 +77,16 @@ enum Action {
     /// Shows the progress of rebuilds and moves until they are over and the cluster is whole
     #[command(visible_alias = "rebuild")]
     Wait,
+    /// Says whether a node or a zone can stop with every key still served. Exits with 0 if so, and 3 if not
+    SafeToStop(safe_to_stop::SafeToStopArgs),
     #[command(flatten)]
     Command(Command),
 }
 
-pub fn run(args: AdminArgs) -> Result<()> {
+pub fn run(args: AdminArgs) -> Result<ExitCode> {
     let (client, status) = connect(&args)?;
     match &args.action {
+        Action::SafeToStop(question) => return question.run(&args, &client),
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),
@@ -113,7 +118,8 @@ pub fn run(args: AdminArgs) -> Result<()> {
             }
             Ok(())
         }
-    }
+    }?;
+    Ok(ExitCode::SUCCESS)
 }
 
 impl AdminArgs {
@@ -256,6 +262,8 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)
         | Command::Undrain(_)
+        | Command::Maintenance { .. }
+        | Command::EndMaintenance(_)
         | Command::GiveUp(_)
         | Command::NeverRestored { promised: false }
         | Command::Scrub

@@ -23,6 +23,15 @@ pub fn headline(status: &Status) -> String {
     if status.never_restored {
         text += "\nNever restored: it starts by itself after a power cut, and no backup may be put back.";
     }
+    let mut maintenance = BTreeMap::<_, Vec<_>>::new();
+    for node in &status.nodes {
+        if let Some(until) = &node.maintenance_until {
+            maintenance.entry(until).or_default().push(node.name.as_str());
+        }
+    }
+    for (until, names) in maintenance {
+        text += &format!("\nIn maintenance until {until}: {}.", names.join(", "));
+    }
     text + "\n" + &releases(status)
 }
 
@@ -57,11 +66,13 @@ pub fn nodes(status: &Status) -> String {
             ByteSize(node.disks.iter().filter_map(bytes).sum())
         };
         let serving = node.disks.iter().filter(|disk| disk.used_bytes.is_some()).count();
+        let state = if node.answers { "up" } else { "silent" };
+        let maintenance = if node.maintenance_until.is_some() { ", maintenance" } else { "" };
         vec![
             node.name.clone(),
             node.zone.clone(),
             node.address.clone(),
-            if node.answers { "up" } else { "silent" }.into(),
+            format!("{state}{maintenance}"),
             format!("{serving} of {}", node.disks.len()),
             sum(|disk| disk.used_bytes).to_string(),
             sum(|disk| disk.capacity_bytes).to_string(),

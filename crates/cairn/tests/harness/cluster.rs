@@ -121,7 +121,7 @@ impl Cluster {
     pub fn run_setup(&mut self, etcd: &EtcdCluster, options: &[&str]) {
         let mut command = cairn();
         command.arg("setup").arg(self.folder().join("hosts")).arg("--out").arg(self.folder());
-        command.args(options);
+        command.args(["--set", "cluster.stop_notice=0s"]).args(options);
         command.args([
             "--etcd",
             &etcd.endpoints().join(","),

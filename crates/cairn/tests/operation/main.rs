@@ -17,6 +17,7 @@ mod identity;
 mod inspection;
 mod jobs;
 mod logs;
+mod maintenance;
 mod membership;
 mod never_restored;
 mod recovery;

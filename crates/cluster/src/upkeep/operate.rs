@@ -1,6 +1,7 @@
 //! What an operator can ask of a cluster.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cairn_map::{Change, DiskId, Loss, Map, NodeId, PartitionId, Presence, Refusal, placement};
 use futures::future::join_all;
@@ -52,6 +53,10 @@ pub enum Operation {
     ForgetFutureDates,
     /// Says that the cluster is [never restored](Map::is_never_restored), or takes that back.
     SetNeverRestored(bool),
+    /// For so long from now, these nodes may be away without being given up.
+    StartMaintenance(Vec<NodeId>, Duration),
+    /// Ends that early. A node that has been away for long enough is then given up.
+    EndMaintenance(Vec<NodeId>),
 }
 
 impl Host {
@@ -76,6 +81,12 @@ impl Host {
             Operation::AcceptSurvivor(partition) => self.accept(vec![partition]).await,
             Operation::TrustRegistry => self.trust_registry().await,
             Operation::SetNeverRestored(is_so) => self.set_never_restored(is_so).await,
+            Operation::StartMaintenance(nodes, limit) => {
+                let until_ms = self.node.time_of_day_ms().await + limit.as_millis() as u64;
+                let start = |node| Change::StartMaintenance { node, until_ms };
+                let changes = nodes.into_iter().map(start).collect();
+                Ok(self.follower().propose_together(changes, |_| Ok(())).await??)
+            }
             Operation::Scrub => self.ask_every_node(|| Question::Scrub).await,
             Operation::ForgetFutureDates => {
                 let last_s = self.node.time_of_day_ms().await / 1000;
@@ -170,10 +181,15 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
             let disks = map.disks_of(node).map(|disk| forget(disk.id));
             disks.chain([Change::RemoveNode { node }]).collect()
         }
+        Operation::EndMaintenance(nodes) => {
+            let ending = map.maintenance().filter(|(node, _)| nodes.contains(node));
+            ending.map(|(node, until_ms)| Change::EndMaintenance { node, until_ms }).collect()
+        }
         Operation::Split => vec![Change::Split { count: map.partition_count() }],
         Operation::AcceptSurvivors
         | Operation::AcceptSurvivor(_)
         | Operation::Scrub
+        | Operation::StartMaintenance(..)
         | Operation::TrustRegistry
         | Operation::SetNeverRestored(_)
         | Operation::ForgetFutureDates

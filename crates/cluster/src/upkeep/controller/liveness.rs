@@ -28,6 +28,9 @@ pub(super) struct Liveness {
     up: BTreeMap<DiskId, Duration>,
     /// When each disk was last reported as working.
     serving: BTreeMap<DiskId, (Epoch, Duration)>,
+    /// When each node was last away or cut off during a maintenance. Its disks' silence until then is
+    /// planned. One that does not work while the node does is given up as usual.
+    planned_absence: BTreeMap<NodeId, Duration>,
 }
 
 struct Heard {
@@ -148,12 +151,26 @@ impl Liveness {
         self.excused.retain(|&disk, _| map.disk(disk).is_some());
         self.up.retain(|&disk, _| map.disk(disk).is_some());
         self.serving.retain(|&disk, _| map.disk(disk).is_some());
+        self.note_planned_absences(map, upkeep);
         let verdict = |disk: &Disk| {
             let presence = self.presence(disk, upkeep);
             let change = Change::SetPresence { disk: disk.id, opened_at: disk.opened_at, presence };
             (presence != disk.presence).then_some(change)
         };
         map.disks().filter(|disk| !disk.is_lost()).filter_map(verdict).collect()
+    }
+
+    fn note_planned_absences(&mut self, map: &Map, upkeep: &Upkeep) {
+        let mut absences = std::mem::take(&mut self.planned_absence);
+        let is_present = |node: NodeId| {
+            let reports = self.nodes.get(&node).is_some_and(|heard| self.is_recent(heard, upkeep));
+            reports && !self.cut_off.contains(&node)
+        };
+        // A node that is back when its maintenance ends still has time to open its disks.
+        absences.retain(|&node, _| is_present(node));
+        let away = map.maintenance().filter(|&(node, _)| !is_present(node));
+        absences.extend(away.map(|(node, _)| (node, self.listened)));
+        self.planned_absence = absences;
     }
 
     fn presence(&mut self, disk: &Disk, upkeep: &Upkeep) -> Presence {
@@ -176,8 +193,10 @@ impl Liveness {
         let delay = if is_given_up { upkeep.report_every * 2 } else { Duration::ZERO };
         let news_after = self.up.get(&disk.id).map(|&up| up + delay);
         let returned = heard_at == Some(self.listened) && heard_at > news_after;
+        let planned_until = self.planned_absence.get(&disk.node).copied().unwrap_or_default();
+        let unplanned_silence = silence.min(self.listened - planned_until);
         match disk.presence {
-            _ if failed || silence >= upkeep.rebuild_after => Presence::GivenUp,
+            _ if failed || unplanned_silence >= upkeep.rebuild_after => Presence::GivenUp,
             _ if returned && disk.stopped.is_none() => Presence::Up,
             Presence::Up if silence >= upkeep.silent_after => Presence::Silent,
             unchanged => unchanged,

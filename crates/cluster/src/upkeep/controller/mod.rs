@@ -121,6 +121,10 @@ impl<'a> Controller<'a> {
                     self.liveness.hear(reports, node.now(), upkeep);
                     self.doomed = self.find_doomed(&node.map()).await;
                 }
+                let expired = self.host.expired_maintenance(&node.map()).await;
+                if let Err(error) = node.follower.propose_each(expired).await {
+                    self.job.fail(error);
+                }
             }
             let epoch = node.map().epoch();
             if let Err(error) = self.act().await {

@@ -2,6 +2,7 @@
 
 pub mod commands;
 pub mod growth;
+pub mod maintenance;
 pub mod old_notes;
 pub mod scale;
 pub mod unknown_kinds;

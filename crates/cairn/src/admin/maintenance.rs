@@ -1,0 +1,77 @@
+//! Planned work on a node or a zone.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Result, bail, ensure};
+use cairn_cluster::{Host, Operation};
+use cairn_map::{Map, NodeId};
+use futures::{StreamExt, stream};
+
+use super::api::{Nodes, StopVerdict};
+use super::commands::node;
+use super::status::NODES_AT_ONCE;
+use crate::daemon::{AdminCall, Daemon};
+
+/// Data has two copies meanwhile. For longer work, a drain is better.
+const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
+/// The last second of the year 9999, beyond which no date can be written.
+const LAST_DATE_S: u64 = 253_402_300_799;
+
+pub async fn start(host: &Host, nodes: &Nodes, duration: &str) -> Result<String> {
+    let limit = cairn_units::duration(duration).map_err(anyhow::Error::msg)?;
+    ensure!(
+        (Duration::from_secs(1)..=MAX_DURATION).contains(&limit),
+        "a maintenance lasts from 1s to 7d; repeat the command to extend it, or `drain` instead"
+    );
+    let ids = resolve(&host.node().map(), nodes)?;
+    host.operate(Operation::StartMaintenance(Vec::from_iter(ids), limit)).await?;
+    Ok(format!(
+        "Put {nodes} in maintenance for {}. Check `cairn admin safe-to-stop` before you stop it.",
+        humantime::format_duration(limit)
+    ))
+}
+
+pub async fn end(host: &Host, nodes: &Nodes) -> Result<String> {
+    let ids = resolve(&host.node().map(), nodes)?;
+    host.operate(Operation::EndMaintenance(Vec::from_iter(ids))).await?;
+    Ok(format!("Ended any maintenance of {nodes}."))
+}
+
+pub async fn judge_stop(daemon: &Daemon, nodes: &Nodes) -> Result<StopVerdict> {
+    let host = daemon.host()?;
+    let map = host.node().map();
+    let ids = resolve(&map, nodes)?;
+    let ask = |node: cairn_map::Node| async move {
+        daemon.send(&node, AdminCall::IsStopping).await.unwrap_or(false).then_some(node.id)
+    };
+    let asked = stream::iter(Vec::from_iter(map.nodes().cloned())).map(ask);
+    let stopping = asked.buffer_unordered(NODES_AT_ONCE).flat_map(stream::iter).collect().await;
+    let risks = host.risks_of_stopping(&ids, &stopping).await.unwrap_or_else(|error| {
+        vec![format!("writes need the registry while a node is away: {error}")]
+    });
+    Ok(StopVerdict { safe: risks.is_empty(), risks })
+}
+
+/// When the maintenance of `node` ends, as in RFC 3339.
+pub fn until(map: &Map, node: NodeId) -> Option<String> {
+    let since_1970 = Duration::from_secs((map.maintenance_until_ms(node)? / 1000).min(LAST_DATE_S));
+    Some(humantime::format_rfc3339_seconds(UNIX_EPOCH + since_1970).to_string())
+}
+
+fn resolve(map: &Map, nodes: &Nodes) -> Result<BTreeSet<NodeId>> {
+    match (&nodes.node, &nodes.zone) {
+        (Some(name), None) => Ok([node(map, name)?.id].into()),
+        (None, Some(zone)) => {
+            // An unset variable in a script must not mean every node that has no zone.
+            let found = map.nodes().filter(|it| it.zone == *zone && !zone.is_empty());
+            let found = BTreeSet::from_iter(found.map(|it| it.id));
+            ensure!(
+                !found.is_empty(),
+                "no zone is called {zone:?}; `cairn admin nodes` lists them"
+            );
+            Ok(found)
+        }
+        _ => bail!("name either a node or a zone"),
+    }
+}

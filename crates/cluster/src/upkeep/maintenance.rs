@@ -1,0 +1,105 @@
+//! Planned work: ending a maintenance on time, and judging whether nodes are safe to stop.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cairn_map::{Change, Disk, DiskId, Map, NodeId, Presence, registry};
+
+use super::Host;
+use crate::NodeReport;
+use crate::message::Answer;
+
+impl Host {
+    /// Why requests could fail if `nodes` stopped now; nothing if they are safe to stop.
+    ///
+    /// The nodes that are `stopping` count as stopped. So do those in maintenance, or two operators
+    /// could each be told to go ahead.
+    pub async fn risks_of_stopping(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        stopping: &BTreeSet<NodeId>,
+    ) -> Result<Vec<String>, registry::Error> {
+        let answers = self.ask_for_reports().await.into_iter();
+        let reports = BTreeMap::from_iter(answers.filter_map(|(node, answer)| match answer {
+            Some(Answer::Report(report)) => Some((node, report)),
+            _ => None,
+        }));
+        // Afterwards, so that the map knows of whatever opening a node has reported.
+        let map = self.follower().refresh().await?;
+        let report_of = |node| match reports.get(&node) {
+            _ if map.maintenance_until_ms(node).is_some() => Err("is in maintenance"),
+            _ if stopping.contains(&node) => Err("is stopping"),
+            report => report.ok_or("does not answer"),
+        };
+        let fault = |id| {
+            let disk = map.seated(id);
+            report_of(disk.node).map_or_else(Some, |report| reported_fault(disk, report))
+        };
+
+        let mut risks = Vec::new();
+        if !map.is_majority(|node| !nodes.contains(&node) && report_of(node).is_ok()) {
+            risks.push("half of the nodes or more would be stopped or in maintenance".into());
+        }
+        if map.doubted().next().is_some() || map.unheard().next().is_some() {
+            risks.push("a recovery is under way; finish what `cairn admin status` asks for".into());
+        }
+        for (disk, count) in map.stop_blockers(nodes, |disk| fault(disk).is_none()) {
+            let place = place(&map, disk);
+            risks.push(match nodes.contains(&map.seated(disk).node) {
+                true => {
+                    format!("{place} shares {count} partitions with another disk that would stop")
+                }
+                false => {
+                    let fault = fault(disk).unwrap_or("has yet to catch up");
+                    format!("{count} partitions would need {place}, which {fault}")
+                }
+            });
+        }
+        Ok(risks)
+    }
+
+    /// Ends each maintenance whose time is up by most clocks.
+    pub(super) async fn expired_maintenance(&self, map: &Map) -> Vec<Change> {
+        if map.maintenance().next().is_none() {
+            return Vec::new();
+        }
+        let time = self.node.env.runtime.within(self.upkeep.report_every, self.node.cluster_time());
+        let Some(Ok(time)) = time.await else { return Vec::new() };
+        let expired =
+            map.maintenance().filter(|&(_, until)| time.has_passed(until, Duration::ZERO));
+        expired.map(|(node, until_ms)| Change::EndMaintenance { node, until_ms }).collect()
+    }
+}
+
+/// Asks for each node in maintenance that a rebuild waits for. A rebuild needs two members, so to
+/// give the node up would not help.
+pub(super) fn needed_nodes(map: &Map) -> impl Iterator<Item = String> {
+    map.maintenance().filter_map(|(node, _)| {
+        let away = map.disks_of(node).filter(|disk| disk.presence == Presence::Silent);
+        let count = away
+            .flat_map(|disk| map.partitions_of(disk))
+            .filter(|(_, it)| it.seats.iter().any(|&seat| map.seated(seat).is_gone()))
+            .count();
+        let name = &map.node(node).filter(|_| count > 0)?.name;
+        Some(format!(
+            "node {name} is away for maintenance, and {count} of its partitions have lost another \
+             disk; they take no writes and cannot be rebuilt without it, so bring it back now"
+        ))
+    })
+}
+
+/// What keeps `disk` from standing in for another, by its node's own word.
+fn reported_fault(disk: &Disk, report: &NodeReport) -> Option<&'static str> {
+    match report.disk(disk.id).filter(|it| it.serving && it.opened_at == disk.opened_at) {
+        None => Some("is not serving"),
+        Some(it) if it.unfit || report.cannot_save => Some("can take no writes"),
+        Some(it) if it.lacks_room => Some("is full"),
+        Some(it) if it.damaged > 0 => Some("has damaged objects to repair"),
+        Some(_) => None,
+    }
+}
+
+fn place(map: &Map, disk: DiskId) -> String {
+    let Disk { node, path, .. } = map.seated(disk);
+    format!("{disk} ({path} on {})", map.node(*node).map_or("?", |node| &node.name))
+}
