@@ -409,3 +409,36 @@ fn a_move_does_not_end_on_the_word_of_one_member_that_may_have_been_turned_back(
         Ok(())
     });
 }
+
+/// The first get's read of A's report has left the registry, and is on its way back to A.
+#[test]
+fn a_get_is_not_confirmed_by_a_read_of_the_registry_that_began_before_it() {
+    holds(async |stage| {
+        let _rounds = [A, C].map(|node| stage.hold_rounds(node));
+        stage.put_without(C).await?;
+        let _away = stage.cut(READER, [B]);
+        let get = || stage.client(READER).hanging_up_after(ms(3000)).get("absent");
+        assert!(get().await.is_ok());
+        // While this waits, only requests make A read its report.
+        let report = stage
+            .network
+            .hold(|it: &Message| (it.from, it.to) == (A, REGISTRY) && (it.text)() == "Report");
+        stage.until_caught(&report, 1).await?;
+        let read = stage.hold(A, [REGISTRY], "Reports { node: Some");
+        let first = get();
+        stage.until_caught(&read, 1).await?;
+        stage.registry.delay_answers(A, ms(300));
+        read.release();
+        sleep(ms(5)).await;
+        stage.registry.delay_answers(A, ms(0));
+
+        let last = stage.registry.backup().reports(Some(A)).pop().expect("it has reported");
+        let mut later = NodeReport::decode(&last.body).expect("it is a report");
+        later.disks[0].flush_count += 1000;
+        let (replacing, body) = (Some(last.revision), Some(later.encode()));
+        stage.registry.execute(Call::Report { node: A, replacing, body }).expect("it is up");
+        let (first, second) = futures::join!(first, get());
+        assert_eq!((first.is_ok(), second.is_ok()), (true, false));
+        Ok(())
+    });
+}

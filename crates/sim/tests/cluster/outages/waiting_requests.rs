@@ -262,3 +262,36 @@ fn a_node_that_is_cut_off_does_not_try_the_clock_of_every_other() {
     };
     campaign(1).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
 }
+
+#[test]
+fn with_a_node_away_requests_share_paced_reads_of_the_registry() {
+    let layout = || {
+        let mut layout = Layout::plain(NODES);
+        (layout.upkeep.partitions_per_disk, layout.weather.delay) = (8, Duration::from_micros(100));
+        layout
+    };
+    let scene = async |world: Rc<World>| {
+        let map = world.map();
+        let nodes_of =
+            |name: &str| Vec::from_iter(world.holders(name).iter().map(|&it| map.seated(it).node));
+        let number =
+            (0..).find(|it: &u32| nodes_of(&it.to_string()).contains(&A)).expect("A has seats");
+        let away = nodes_of(&number.to_string()).into_iter().find(|&it| it != A);
+        let _away = world.isolate(away.expect("there are three"));
+        let calls = Calls::of(&world, "Reports");
+        let get = async move |host: &Arc<Host>| {
+            let bucket = host.coordinator().bucket("photos").await?;
+            host.coordinator()
+                .get(&bucket, &number.to_string(), cairn_cluster::ByteRange::ALL.into())
+                .await
+                .map(drop)
+        };
+        assert!(flood(&world, 1000, get).await.iter().all(|it| *it == Err(Error::NoSuchKey)));
+        let for_reports = 4 * calls.periods(world.layout.upkeep.report_every);
+        calls.expect_at_most(
+            BURST + calls.periods(Duration::from_micros(100) * NODES) + for_reports,
+        );
+        Ok(())
+    };
+    campaign(2).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
+}
