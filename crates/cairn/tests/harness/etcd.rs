@@ -20,22 +20,29 @@ pub struct EtcdCluster {
     folder: TempDir,
     ports: Ports,
     tls: bool,
+    flags: &'static [&'static str],
 }
 
 impl EtcdCluster {
     pub fn start() -> Self {
-        Self::new(false)
+        Self::start_with(&[])
+    }
+
+    /// Gives each member these `flags` too.
+    pub fn start_with(flags: &'static [&'static str]) -> Self {
+        Self::new(false, flags)
     }
 
     /// It demands a certificate of its clients too. See [`file`](Self::file).
     pub fn start_with_tls() -> Self {
-        Self::new(true)
+        Self::new(true, &[])
     }
 
-    fn new(tls: bool) -> Self {
+    fn new(tls: bool, flags: &'static [&'static str]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         issue_certificates(folder.path());
-        let mut etcd = Self { members: Default::default(), folder, ports: Ports::claim(), tls };
+        let mut etcd =
+            Self { members: Default::default(), folder, ports: Ports::claim(), tls, flags };
         etcd.start_all();
         etcd
     }
@@ -80,7 +87,7 @@ impl EtcdCluster {
         for (member, url) in self.endpoints().iter().enumerate() {
             let mut command = Command::new("etcd");
             command.current_dir(self.folder.path()).env("GOMAXPROCS", "2");
-            command.args(self.identity(member));
+            command.args(self.identity(member)).args(self.flags);
             command.args(["--listen-client-urls", url, "--advertise-client-urls", url]);
             command.args(["--listen-peer-urls", &self.peer_url(member)]);
             if self.tls {

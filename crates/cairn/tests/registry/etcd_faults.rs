@@ -338,3 +338,40 @@ async fn most_members_show_that_a_run_goes_on_and_a_restore_that_nobody_has_note
     assert_eq!(patiently(async || registry.run().await).await.0, Ok(run));
     assert_eq!(goes_on().await, Ok(false));
 }
+
+/// A client would wait so long for a member that does not answer, if it did not probe.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_silent_member_is_left_before_its_timeout_and_only_a_rivals_delta_is_a_conflict() {
+    let etcd = EtcdCluster::start();
+    let start = founded(&*client(&etcd)).await;
+    let silent = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = etcd.config("/cairn");
+    config.endpoints.insert(0, format!("http://{}", silent.local_addr().unwrap()));
+    let append = async |delta: &'static str| {
+        let registry = Etcd::new(&config).unwrap();
+        tokio::time::timeout(MEMBER_TIMEOUT, registry.append(start, delta.into())).await.unwrap()
+    };
+    assert_eq!(append("first").await, Ok(start.after(b"first")));
+    assert_eq!(append("rival").await, Err(Error::Conflict));
+    // The silent member may have made it.
+    assert!(matches!(append("first").await, Err(Error::Unavailable(_))));
+}
+
+/// Each client knows one member, so a timeout would leave it with an error.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_that_are_lost_with_the_leader_are_sent_again_after_the_election() {
+    let etcd = EtcdCluster::start_with(&["--election-timeout=500", "--pre-vote"]);
+    let mut head = founded(&*client(&etcd)).await;
+    for silent in 0..MEMBERS {
+        let endpoints = vec![etcd.endpoints().remove((silent + 1) % MEMBERS)];
+        let registry = Etcd::new(&EtcdConfig { endpoints, ..etcd.config("/cairn") }).unwrap();
+        patiently(async || registry.read(Some(head)).await).await.0.unwrap();
+        etcd.signal(silent, Signal::STOP);
+        let (read, append) = tokio::join!(registry.run(), registry.append(head, "x".into()));
+        read.unwrap();
+        head = append.unwrap();
+        etcd.signal(silent, Signal::CONT);
+    }
+}

@@ -119,7 +119,17 @@ impl Etcd {
             Operation::put(self.layout.head(), encode(&head)),
         ];
         let conditions = [self.head_is(Some(after))].into_iter().chain(condition).collect();
-        self.client.transact(conditions, operations).await.map(|()| head)
+        match self.client.try_transaction(conditions, operations).await?.verdict() {
+            Err(Error::Unavailable(_)) if self.has_rival_of(head).await? => Err(Error::Conflict),
+            verdict => verdict.map(|()| head),
+        }
+    }
+
+    /// Whether another delta has the epoch of `position`, so that no attempt to append ours has won.
+    async fn has_rival_of(&self, position: Position) -> Result<bool, Error> {
+        let range = Range { key: self.layout.delta(position), ..Range::default() };
+        let record = self.client.range(range).await?.pairs.first().map(decode).transpose()?;
+        Ok(record.is_some_and(|it: Record| it.position != position))
     }
 
     pub(super) async fn compact_log(&self, snapshot: Snapshot) -> Result<(), Error> {

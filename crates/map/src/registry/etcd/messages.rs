@@ -10,6 +10,8 @@ use prost::Message;
 pub struct Header {
     #[prost(int64, tag = "3")]
     pub revision: i64,
+    #[prost(uint64, tag = "4")]
+    pub raft_term: u64,
 }
 
 #[derive(Clone, PartialEq, Message)]
@@ -22,6 +24,8 @@ pub struct Member {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct MemberList {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     #[prost(message, repeated, tag = "2")]
     pub members: Vec<Member>,
 }

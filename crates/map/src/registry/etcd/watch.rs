@@ -57,7 +57,7 @@ impl Etcd {
             filters: vec![CreateWatch::NO_DELETES],
         };
         let replies = self.client.subscribe("/etcdserverpb.Watch/Watch", Watch { create }).await?;
-        Ok(Subscription { position, replies, failovers: self.client.failovers() })
+        Ok(Subscription { position, replies, failovers: self.client.members.failovers() })
     }
 
     /// Waits for entries beyond `after`; `None` if the subscription cannot be trusted any longer.
