@@ -153,6 +153,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [A register for each version](a-register-for-each-version.md) | A get reads the highest register of a name as if it were one key, so versions cost a put or a get no further call, flush or read. |
 | [Checking versions in the simulator](checking-versions-in-the-simulator.md) | Each name is held to a stack of versions, and each of 17 rules has a scene. It found a wrong `IsLatest`, and a bucket that could not be removed. |
 | [Fresh seeds after three features met](fresh-seeds-after-three-features-met.md) | Deletes by id starved on slow drives, and three checks demanded too much. No wrong answer was found. |
+| [Object Lock](object-lock.md) | A version's lock is in its index entry, and changing it and deleting the version are both claims. Even a lock that changes nothing must be written. |
 | [Attacking versions](attacking-versions.md) | No version was lost under faults. A listing could repeat versions, and a request with a held-back body could outlast its right or its mode. |
 | [A table of key kinds](a-table-of-key-kinds.md) | One grid says how the protocol treats each kind, and a key of an unknown kind holds its disk. |
 | [A home for a bucket's settings](a-home-for-bucket-settings.md) | After a restore each setting is either off or has its last value, which every disk keeps. |
