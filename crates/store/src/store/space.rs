@@ -253,10 +253,15 @@ impl Store {
     /// A hard disk must not let it come to that. Its bodies would go to the log, which makes room
     /// dearer still. So it hurries once half of its headroom is gone.
     pub(super) fn background_priority(&self) -> Priority {
+        if self.slack_bytes() == 0 { Priority::Bulk } else { Priority::Background }
+    }
+
+    /// How much may be written before garbage collection hurries.
+    pub fn slack_bytes(&self) -> u64 {
         let Watermarks { min, low, high, .. } = self.watermarks();
-        let short =
-            self.medium.extents.free_count() <= if self.seeks() { low.midpoint(high) } else { min };
-        if short { Priority::Bulk } else { Priority::Background }
+        let mark = if self.seeks() { low.midpoint(high) } else { min };
+        let extents = self.medium.extents.free_count().saturating_sub(mark);
+        u64::from(extents) * u64::from(self.medium.geometry.extent_bytes)
     }
 
     /// A *stall* is when somebody waits for room and nothing under way will bring any. This tries

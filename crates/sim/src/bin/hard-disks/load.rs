@@ -1,7 +1,7 @@
 //! The clients. A body is its put's number and then zeros, which a simulated disk need not store.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,12 +9,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_bench::{Choice, Sampler, Workload};
 use cairn_cluster::{ByteRange, Coordinator, Error, Node};
-use cairn_map::{DiskId, NodeId};
+use cairn_map::NodeId;
 use cairn_sim::cluster::World;
 use cairn_sim::cluster::machinery::{dice, executor};
-use cairn_store::Block;
 use futures::StreamExt;
-use futures::future::join_all;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -26,9 +24,9 @@ const FILL_ATTEMPTS: u32 = 20;
 const MOST_CLIENTS: usize = 2000;
 /// Sizes are drawn afresh while fewer than this are spare.
 const SPARE_SIZES: usize = 256;
-const MIB: u64 = 1 << 20;
-const METADATA: Bytes = Bytes::from_static(b"content-type: application/octet-stream");
-static ZEROS: [u8; MIB as usize] = [0; MIB as usize];
+pub const MIB: u64 = 1 << 20;
+pub const METADATA: Bytes = Bytes::from_static(b"content-type: application/octet-stream");
+pub static ZEROS: [u8; MIB as usize] = [0; MIB as usize];
 
 pub struct Load {
     world: Rc<World>,
@@ -62,6 +60,12 @@ pub fn first_sizes(workload: &Workload, bytes: Option<u64>, random: &mut Random)
     sizes
 }
 
+/// Waits for the next of requests that arrive independently.
+pub async fn next_arrival(per_second: f64, random: &mut Random) {
+    let gap = -(1.0 - random.random::<f64>()).ln() / per_second;
+    executor::sleep(Duration::from_secs_f64(gap)).await;
+}
+
 impl Load {
     pub fn new(world: Rc<World>, workload: &Workload, doors: u32) -> Self {
         let (ranks, sizes, spare_sizes, displaced, serial, right_of_way, latencies) =
@@ -90,37 +94,11 @@ impl Load {
         futures::stream::iter(objects).for_each_concurrent(self.clients(), put).await;
     }
 
-    /// Adds `bytes` of objects that `disk` holds, and that the load leaves alone.
-    ///
-    /// On a disk that is full of other partitions' objects, each of these would cost a seek. So
-    /// that it does here, its other holders write an upload after each, and abandon it.
-    pub async fn fill_one(&self, disk: DiskId, mut bytes: u64, random: &mut Random) {
-        let (world, map) = (&self.world, &self.world.map());
-        let mut by_partition = BTreeMap::<_, Vec<_>>::new();
-        while bytes > 0 {
-            let key = self.next_serial();
-            if world.holders(&key.to_string()).contains(&disk) {
-                let (partition, size_bytes) =
-                    (world.partition(map, &key.to_string()), self.sampler.size_bytes(random));
-                by_partition.entry(partition).or_default().push((key, size_bytes));
-                bytes = bytes.saturating_sub(size_bytes);
-            }
-        }
-        let gap = &Block::split(Bytes::from_static(&ZEROS)).collect::<Vec<_>>();
-        let leave_gap = async |holder| {
-            let replica = world.replica(map.seated(holder)).expect("every disk is served");
-            let mut upload = replica.store.upload(2 * MIB).await.expect("there is room");
-            upload.append(gap.clone()).await.expect("there is room");
-        };
-        let fill = async |objects: Vec<(u64, u64)>| {
-            for (key, size_bytes) in objects {
-                self.put_patiently(key, size_bytes).await;
-                let holders = world.holders(&key.to_string()).into_iter();
-                join_all(holders.filter(|&holder| holder != disk).map(leave_gap)).await;
-            }
-        };
-        futures::stream::iter(by_partition.into_values()).for_each_concurrent(None, fill).await;
-        self.take_latencies();
+    /// Takes over objects that are stored already. The last has the highest of the `keys`.
+    pub fn adopt(&self, keys: Vec<u64>, sizes: Vec<u64>) {
+        self.serial.set(keys.last().map_or(0, |last| last + 1));
+        self.ranks.replace(keys);
+        self.sizes.replace(sizes);
     }
 
     /// Replaces so many `objects`, as fast as the disks allow.
@@ -145,8 +123,7 @@ impl Load {
     pub async fn offer(self: &Rc<Self>, per_second: f64, duration: Duration, random: &mut Random) {
         let end = executor::now() + duration;
         while executor::now() < end {
-            let gap = -(1.0 - random.random::<f64>()).ln() / per_second;
-            executor::sleep(Duration::from_secs_f64(gap)).await;
+            next_arrival(per_second, random).await;
             let (load, mut random) = (self.clone(), Random::from_rng(random));
             executor::spawn(async move {
                 match load.sampler.choice(&mut random) {

@@ -4,6 +4,7 @@
 //!
 //! `cargo run --release --bin hard-disks -- --workload archive --full 10 --phase 142x30`
 
+mod clones;
 mod load;
 mod report;
 
@@ -22,6 +23,7 @@ use clap::Parser;
 use futures::future::join;
 use rand::SeedableRng;
 
+use self::clones::Clones;
 use self::load::{Load, Random};
 use self::report::Reading;
 
@@ -98,9 +100,9 @@ struct Args {
     /// Or let one of its disks fail for good
     #[arg(long, value_name = "PHASE")]
     fail_in: Option<usize>,
-    /// Give that disk so many more gigabytes to be rebuilt, where all are too many to fill
-    #[arg(long, default_value_t = 0)]
-    failed_disk_gb: u64,
+    /// Fill and age only that disk, and copy its image to the others, where all are too many to fill
+    #[arg(long, requires_all = ["fail_in", "full"])]
+    cloned: bool,
     /// End a kill, a pause or slowness as this phase begins
     #[arg(long, value_name = "PHASE")]
     mend_in: Option<usize>,
@@ -121,7 +123,12 @@ impl Args {
 
     /// What the disks could hold, each object counted once.
     fn room_bytes(&self) -> u64 {
-        u64::from(self.nodes) * self.disks as u64 * self.disk_bytes() / COPIES
+        self.used_disks() * self.disk_bytes() / COPIES
+    }
+
+    /// How many disks' worth of objects and requests the clients have.
+    fn used_disks(&self) -> u64 {
+        if self.cloned { COPIES } else { u64::from(self.nodes) * self.disks as u64 }
     }
 
     /// The share of the objects that is replaced before the first phase.
@@ -144,15 +151,24 @@ fn main() {
 async fn run(mut args: Args) -> Result<(), Violation> {
     let random = &mut Random::seed_from_u64(args.seed);
     let wanted_bytes = args.full.map(|percent| args.room_bytes() * percent / 100);
-    let sizes = load::first_sizes(&args.workload, wanted_bytes, random);
+    let mut sizes = load::first_sizes(&args.workload, wanted_bytes, random);
     let live_bytes = sizes.iter().sum();
     args.workload.objects = sizes.len() as u64;
     let world = World::found(layout(&args, live_bytes)).await?;
-    let doors = args.nodes - u32::from(args.kill_in.or(args.pause_in).or(args.slow_in).is_some());
+    let doors = args.nodes - u32::from(args.kill_in.or(args.fail_in).or(args.pause_in).or(args.slow_in).is_some());
     let load = Rc::new(Load::new(world.clone(), &args.workload, doors));
-    load.fill(sizes).await;
-    load.age((args.workload.objects as f64 * args.age(live_bytes)) as u64, random).await;
-    load.fill_one(victims(&args, &world)[0], args.failed_disk_gb * 1_000_000_000, random).await;
+    let clones = args.cloned.then(|| {
+        Clones::new(world.clone(), victims(&args, &world)[0], args.workload.sampler(), sizes.len())
+    });
+    if let Some(clones) = &clones {
+        clones.fill(&mut sizes, args.age(live_bytes), random).await;
+        load.adopt(clones.names.clone(), sizes);
+        clones.rate.set(args.phases[0].0);
+        executor::spawn(clones.clone().keep_loading(Random::from_rng(random)));
+    } else {
+        load.fill(sizes).await;
+        load.age((args.workload.objects as f64 * args.age(live_bytes)) as u64, random).await;
+    }
     // Filling at full speed leaves some disks behind.
     if let Err(Violation(trouble)) = world.until_whole().await {
         println!("not whole: {trouble}");
@@ -161,16 +177,52 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         executor::spawn(keep_compacting(world.clone(), Duration::from_secs(seconds)));
     }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
+        if nth as u64 == cairn_store::knobs::get("fork", 0) {
+            fork_variants();
+        }
+        let rate = cairn_store::knobs::get("rate", rate.into()) as u32;
+        if cairn_store::knobs::on("kill") && args.fail_in.is_some() {
+            args.kill_in = args.fail_in.take();
+        }
+        if cairn_store::knobs::on("calm") {
+            args.fail_in = None;
+        }
         strike(&args, &world, nth);
         let duration = Duration::from_secs(seconds);
-        let total_rate = f64::from(rate * args.nodes) * args.disks as f64;
+        let total_rate = f64::from(rate) * args.used_disks() as f64;
+        clones.iter().for_each(|clones| clones.rate.set(rate));
         let ((), readings) =
             join(load.offer(total_rate, duration, random), watch(&world, duration)).await;
         println!("{rate} operations a second a disk for {seconds} s");
         load.take_latencies().print();
         report::print_disks(&world, args.disk_bytes(), &readings);
+        clones.iter().for_each(|clones| clones.print_disks());
     }
     Ok(())
+}
+
+#[allow(unsafe_code)]
+fn fork_variants() {
+    use std::os::fd::IntoRawFd;
+    unsafe extern "C" {
+        safe fn fork() -> i32;
+        safe fn wait(status: usize) -> i32;
+        safe fn dup2(from: i32, to: i32) -> i32;
+    }
+    let out = std::env::var("OUT").unwrap();
+    for (nth, variant) in std::io::stdin().lines().map(Result::unwrap).enumerate() {
+        if nth as u64 >= cairn_store::knobs::get("jobs", 4) {
+            wait(0);
+        }
+        if fork() == 0 {
+            let file = std::fs::File::create(format!("{out}-{variant}.txt")).unwrap().into_raw_fd();
+            dup2(file, 1);
+            dup2(file, 2);
+            return cairn_store::knobs::set(&variant);
+        }
+    }
+    while wait(0) > 0 {}
+    std::process::exit(0);
 }
 
 async fn watch(world: &World, duration: Duration) -> Vec<Reading> {
@@ -259,7 +311,7 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
         upkeep: Upkeep {
             first_nodes: args.nodes as usize,
             rebuild_after: Duration::from_secs(args.rebuild_after_seconds),
-            scrub_every: if args.no_scrub { NEVER } else { Duration::from_secs(1) },
+            scrub_every: if args.no_scrub || args.cloned { NEVER } else { Duration::from_secs(1) },
             first_scrub_after: NEVER,
             scrub_bytes_per_second: Some(8 << 20),
             ..Upkeep::default()
@@ -267,6 +319,8 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
         ..Layout::plain(args.nodes)
     };
     layout.weather.delay = Duration::from_micros(400);
+    // Clones are opened just before they are measured.
+    layout.store.rotational = args.cloned;
     if args.bodies_in_log {
         layout.store.bodies.placement = Placement::Log;
     }
