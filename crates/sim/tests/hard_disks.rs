@@ -32,3 +32,26 @@ fn it_repeats_itself_and_charges_each_activity_only_when_there_is_some() {
     assert!(report.contains("within the limits"), "{report}");
     assert_eq!(["gc", "scrub", "repair"].map(|it| busy_ms(&report, it)), [0; 3], "{report}");
 }
+
+/// The share of the disks that was free at each sample of the last phase.
+fn free_percents(report: &str) -> Vec<f64> {
+    let (_, rest) = report.rsplit_once("of the spare room: ").unwrap();
+    rest.lines().next().unwrap().split(' ').map(|it| it.parse().unwrap()).collect()
+}
+
+#[test]
+fn a_rebuild_leaves_free_extents_to_the_clients() {
+    let report = run("--size 4KiB..512KiB --nodes 6 --disks 1 --disk-gib 1 --full 65 \
+         --age-turnovers 1 --no-scrub --phase 50x5 --phase 50x10 --fail-in 2");
+    let free = free_percents(&report);
+    assert!(report.contains("copied_bytes"), "{report}");
+    assert!(free.iter().all(|&percent| percent > free[0] / 2.0), "{report}");
+}
+
+#[test]
+fn cloned_disks_are_full_and_serve_the_objects_of_the_one_that_fails() {
+    let report = run("--size 4KiB..2MiB --nodes 12 --disks 1 --disk-gib 2 --full 50 --cloned \
+         --mix 180,0,40 --phase 10x2 --phase 10x15 --fail-in 2");
+    assert!(report.contains(" 50.") && report.contains("rebuilt "), "{report}");
+    assert_eq!(report.matches("0 refused as overload, 0 failed").count(), 2, "{report}");
+}

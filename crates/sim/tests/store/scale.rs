@@ -1,7 +1,8 @@
 //! The two failures that show only with thousands of requests in flight.
 
+use cairn_sim::Counters;
 use cairn_sim::store::{Aim, Conformance, Crash, Hazard, Op, Pace, Put, Setup};
-use cairn_store::{Config, Geometry};
+use cairn_store::{Bodies, Config, Geometry, Placement};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
@@ -24,24 +25,60 @@ fn setup(seed: u64, extent_bytes: u32, keys: u32, largest_bytes: u32, config: Co
     }
 }
 
+/// For about half of the bodies.
+fn small_extents(setup: &Setup) -> Bodies {
+    let above_bytes = u64::from(setup.largest_bytes) / 3;
+    Bodies { above_bytes, small_extent_bytes: 512, ..Bodies::default() }
+}
+
+/// With the elevator, the band and small extents.
+fn on_a_hard_disk(setup: Setup) -> Setup {
+    let bodies = small_extents(&setup);
+    Setup { seeks: true, config: Config { bodies, rotational: true, ..setup.config }, ..setup }
+}
+
 #[test]
 fn gc_at_85_percent_never_leaves_a_pointer_into_a_reset_extent() {
-    overwrite_a_full_disk(1);
+    overwrite_full_flash(1);
+}
+
+#[test]
+fn gc_of_a_hard_disk_at_85_percent_never_leaves_a_pointer_into_a_reset_extent_or_piece() {
+    let aims = [Aim::Move, Aim::Reset, Aim::Body, Aim::PieceReset];
+    let (counters, crashes) = overwrite_a_full_disk(on_a_hard_disk(full_disk(1)), &aims);
+    assert_eq!(counters.get("crashes with requests in order"), counters.get(Counters::CRASHES));
+    for aimed_at in [
+        "crashes in mid-move",
+        "crashes between a body and its record",
+        "crashes with a piece's reset pending",
+    ] {
+        assert!(counters.get(aimed_at) >= crashes / 4, "too few {aimed_at}");
+    }
+    assert!(counters.get("resets") > 1024 && counters.get("pieces reset") > 10 * 1024);
 }
 
 /// With this seed, checkpoints leave so little room that neither a move nor a compaction can go on.
 #[test]
 fn a_disk_whose_checkpoints_ate_into_the_room_for_a_compaction_goes_on_taking_writes() {
-    overwrite_a_full_disk(5);
+    overwrite_full_flash(5);
+}
+
+fn full_disk(seed: u64) -> Setup {
+    setup(seed, 256 << 10, 30_000, 24_000, Config::default())
+}
+
+fn overwrite_full_flash(seed: u64) {
+    let (counters, crashes) = overwrite_a_full_disk(full_disk(seed), &[Aim::Move, Aim::Reset]);
+    assert!(counters.get("crashes in mid-move") >= crashes / 2);
+    assert!(counters.get("resets") > 10 * 1024);
 }
 
 /// Every recovery reads all objects back and audits every pointer, and so does the store while
-/// the requests are in flight.
-fn overwrite_a_full_disk(seed: u64) {
+/// the requests are in flight. Also gives the number of crashes, which take the `aims` in turn.
+fn overwrite_a_full_disk(setup: Setup, aims: &[fn(u32) -> Aim]) -> (Counters, u64) {
     const IN_FLIGHT: usize = 2_000;
-    let setup = setup(seed, 256 << 10, 30_000, 24_000, Config::default());
     let disk_bytes = setup.geometry.disk_bytes;
-    let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(setup.seed);
     let mut run = Conformance::new(setup).unwrap();
 
     // Each key keeps its size, so that overwrites hold the disk at the level it was filled to.
@@ -76,26 +113,41 @@ fn overwrite_a_full_disk(seed: u64) {
         assert_eq!((stats.live_bytes + disk_bytes / 200) * 100 / disk_bytes, 85);
         put_bytes += stats.put_bytes;
         let steps = rng.random_range(0..12);
-        let aim = if crashes % 2 == 0 { Aim::Move(steps) } else { Aim::Reset(steps) };
+        let aim = aims[crashes as usize % aims.len()](steps);
         let crash = if rng.random_ratio(1, 4) { Crash::Process } else { Crash::Power };
         run.apply(&Op::Crash(aim, crash, Vec::new())).unwrap();
         crashes += 1;
     }
     let counters = run.finish().unwrap();
     println!("{counters}");
-    assert!(counters.get("crashes in mid-move") >= crashes / 2);
-    assert!(counters.get("resets") > 10 * 1024);
+    (counters, crashes)
+}
+
+#[test]
+fn two_crashes_among_20_000_partly_flushed_writes_bring_back_nothing_stale() {
+    crash_among_partly_flushed_writes(|setup| setup);
+}
+
+/// The elevator gives a drive only a few writes at a time, so this does without it.
+#[test]
+fn two_crashes_among_20_000_partly_flushed_writes_bring_back_no_torn_body_from_a_small_extent() {
+    let runs = crash_among_partly_flushed_writes(|setup| {
+        let bodies = Bodies { placement: Placement::Apart, ..small_extents(&setup) };
+        Setup { config: Config { bodies, ..setup.config }, ..setup }
+    });
+    assert!(runs.iter().all(|it| it.get("crashes between a body and its record") >= 3));
 }
 
 /// Every chunk and every record is a batch of its own, chained to the one before, and each key is
 /// written several times.
-#[test]
-fn two_crashes_among_20_000_partly_flushed_writes_bring_back_nothing_stale() {
+fn crash_among_partly_flushed_writes(adjust: fn(Setup) -> Setup) -> Vec<Counters> {
     const WRITES: usize = 20_000;
     let config = Config { batch_bytes: 0, window_bytes: u64::MAX, ..Config::default() };
+    let mut runs = Vec::new();
     for seed in 0..6 {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
-        let mut run = Conformance::new(setup(seed, 4 << 20, 3_000, 9_000, config.clone())).unwrap();
+        let setup = adjust(setup(seed, 4 << 20, 3_000, 9_000, config.clone()));
+        let mut run = Conformance::new(setup).unwrap();
         for crash in [[Crash::Power, Crash::Process][seed as usize % 2], Crash::Power, Crash::Power]
         {
             let flushed_before = run.stats().flush_count;
@@ -118,8 +170,9 @@ fn two_crashes_among_20_000_partly_flushed_writes_bring_back_nothing_stale() {
             }
             run.apply(&Op::Crash(Aim::Now, crash, Vec::new())).unwrap();
         }
-        run.finish().unwrap();
+        runs.push(run.finish().unwrap());
     }
+    runs
 }
 
 #[test]

@@ -22,6 +22,7 @@ const CRASHES: u64 = 6;
 
 const RACING_WRITES: &str = "writes to a partition that was being rebuilt";
 const OUTLASTED: &str = "rebuilds that were under way at every crash";
+const SPLIT: &str = "disks that had small extents after the rebuild";
 const SERVED: &str = "requests served while the disk was gone";
 
 fn layout(nodes: u32, drives: usize) -> Layout {
@@ -115,6 +116,23 @@ fn repair(world: &World, disk: &Disk) {
 
 #[test]
 fn a_full_disk_is_rebuilt_under_overwrites_deletes_and_crashes() {
+    // How long a rebuild lasts is chance, so there are seeds to spare.
+    let counters = rebuild_a_full_disk(3 * SEEDS, || layout(8, 2));
+    assert!(counters.get(OUTLASTED) >= SEEDS && counters.get(Counters::CRASHES) >= SEEDS * CRASHES);
+}
+
+#[test]
+fn a_full_disk_with_small_extents_is_rebuilt_under_overwrites_deletes_and_crashes() {
+    let counters = rebuild_a_full_disk(SEEDS, || {
+        let mut layout = layout(8, 2);
+        layout.keep_bodies_apart();
+        layout.store.rotational = true;
+        layout
+    });
+    assert!(counters.get(OUTLASTED) > 0 && counters.get(SPLIT) > 0);
+}
+
+fn rebuild_a_full_disk(seeds: u64, layout: fn() -> Layout) -> Counters {
     let scene = async |world: Rc<World>| {
         let (failed, names) = fill_and_fail(&world).await?;
         let rebuilding = || world.map().moving().next().is_some();
@@ -136,14 +154,14 @@ fn a_full_disk_is_rebuilt_under_overwrites_deletes_and_crashes() {
         under_load(&world, &names, &names, rebuild).await?;
         assert!(world.map().disk(failed.id).is_none_or(|disk| disk.partitions.is_empty()));
         assert!(trace::counted(RACING_WRITES) > 0);
+        let replicas = world.machines().into_iter().flat_map(|machine| machine.replicas());
+        replicas.filter(|it| it.store.stats().split_extents > 0).for_each(|_| trace::count(SPLIT));
         repair(&world, &failed);
         Ok(())
     };
-    // How long a rebuild lasts is chance, so there are seeds to spare.
-    let counters = campaign(3 * SEEDS)
-        .run(|run| script(run, || layout(8, 2), scene).map(|passed| passed.counters))
-        .expect_no_violation();
-    assert!(counters.get(OUTLASTED) >= SEEDS && counters.get(Counters::CRASHES) >= SEEDS * CRASHES);
+    campaign(seeds)
+        .run(|run| script(run, layout, scene).map(|passed| passed.counters))
+        .expect_no_violation()
 }
 
 #[test]
