@@ -61,6 +61,7 @@ pub enum JobState {
 pub(crate) enum Blocker {
     CopyThrottle,
     CopyMemory,
+    Gc,
     CpuThrottle,
     ScrubRate,
     Index,
@@ -83,6 +84,7 @@ impl Blocker {
         match self {
             Self::CopyThrottle => "the copy throttle, which yields to clients".into(),
             Self::CopyMemory => "memory for copies".into(),
+            Self::Gc => "garbage collection, which makes room for the copies".into(),
             Self::CpuThrottle => "the CPU throttle, which yields to clients".into(),
             Self::ScrubRate => "the limit on the scrub's rate".into(),
             Self::Index => "a pass over the disk's index".into(),

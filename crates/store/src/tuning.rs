@@ -131,8 +131,10 @@ pub const PASSED_OVER: Duration = Duration::from_millis(100);
 pub const RUN_BYTES: u64 = 5300 << 10;
 /// The same for reads of which the drive has several at a time.
 pub const FIRST_RUN_BYTES: u64 = 2700 << 10;
-/// So many background reads count as one long run, so that the drive can sort them.
+/// So many background reads count as one long run, so that the drive can sort them, if they are
+/// no longer than this together. Longer ones gain little by that, and hold up first bytes and commits.
 pub const BACKGROUND_RUNS: usize = 4;
+pub const BACKGROUND_BYTES: u64 = 512 << 10;
 /// Background writes let background reads pass until there is this much to write in one run.
 pub const GATHER_BYTES: u64 = 4 << 20;
 /// How far down a queue to look for neighbours, which costs processor time.

@@ -1,13 +1,16 @@
-//! Slowing background copies while a node's clients queue.
+//! Slowing background copies while a node's clients queue, or a hard disk runs short of free extents.
 //!
 //! A disk already serves clients first, and [`CpuThrottle`](super::CpuThrottle) keeps processors
 //! for them. This covers whatever else copies can use up, such as a network link.
+//!
+//! Copies to a joining disk free nothing, so garbage collection must make room for all of them on top
+//! of what clients put. They slow down as it falls behind, before any client has to wait for it.
 
 use std::time::Duration;
 
 use super::RateLimiter;
-use super::tuning::{BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES};
-use crate::Instant;
+use super::tuning::{BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES, INTAKE_SECONDS, INTAKE_TURN_BYTES, LEAST_INTAKE_BYTES_PER_SECOND};
+use crate::{Instant, Runtime};
 
 /// Whether bytes go to a disk or come from it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -26,6 +29,25 @@ impl CopyThrottle {
         let seconds = (bytes + COPY_OVERHEAD_BYTES) as f64 / BACKLOG_COPY_BYTES_PER_SECOND as f64;
         let cost = Duration::from_secs_f64(seconds);
         self.0[direction as usize].delay(cost, cost, now)
+    }
+}
+
+/// One hard disk's limit on copies into the partitions that it is joining.
+#[derive(Default)]
+pub(crate) struct Intake(tokio::sync::Mutex<RateLimiter>);
+
+impl Intake {
+    /// Waits until `bytes` may come. Each turn is charged by what `slack_bytes` gives when it begins.
+    pub async fn wait(&self, runtime: &dyn Runtime, bytes: u64, slack_bytes: impl Fn() -> u64) {
+        for paid_bytes in (0..bytes).step_by(INTAKE_TURN_BYTES as usize) {
+            let limiter = self.0.lock().await;
+            let rate = (slack_bytes() / INTAKE_SECONDS).max(LEAST_INTAKE_BYTES_PER_SECOND);
+            let seconds = INTAKE_TURN_BYTES.min(bytes - paid_bytes) as f64 / rate as f64;
+            let cost = Duration::from_secs_f64(seconds);
+            if let Some(delay) = limiter.delay(cost, Duration::ZERO, runtime.now()) {
+                runtime.sleep(delay).await;
+            }
+        }
     }
 }
 

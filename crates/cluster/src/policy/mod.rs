@@ -26,7 +26,7 @@ pub(crate) use self::admission::Slot;
 pub(crate) use self::backoff::Backoff;
 pub use self::budget::{Budget, Share};
 pub(crate) use self::circuit_breaker::CircuitBreaker;
-pub(crate) use self::copy_throttle::{CopyThrottle, Direction};
+pub(crate) use self::copy_throttle::{CopyThrottle, Direction, Intake};
 pub(crate) use self::cpu_throttle::CpuThrottle;
 pub(crate) use self::disk_queue::DiskQueue;
 pub(crate) use self::health::{Cost, DiskHealth};

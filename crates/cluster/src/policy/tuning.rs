@@ -129,6 +129,13 @@ pub const MAX_PAUSE_FACTOR: u32 = 32;
 pub const BACKLOG_COPY_BYTES_PER_SECOND: u64 = 14 << 20;
 /// What a copy counts for however small it is.
 pub const COPY_OVERHEAD_BYTES: u64 = 4096;
+/// A hard disk takes in new partitions at the rate that would use up its slack in so many seconds.
+/// With fewer, garbage collection comes to hurry and clients' large writes to wait.
+pub const INTAKE_SECONDS: u64 = 10;
+/// It takes in this much with no slack at all, so that a rebuild ends even on an overloaded disk.
+pub const LEAST_INTAKE_BYTES_PER_SECOND: u64 = 1 << 20;
+/// A long object waits for so much at a time, in turns with the others.
+pub const INTAKE_TURN_BYTES: u64 = 4 << 20;
 /// A disk gives background work one page of its index in this long. That is twice what a page
 /// takes, or clients would queue for the store's lock however many processors were idle.
 pub const INDEX_PAGE_COST: Duration = Duration::from_micros(300);

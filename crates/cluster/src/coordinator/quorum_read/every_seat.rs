@@ -31,7 +31,7 @@ impl QuorumRead<'_> {
     /// Finishes what the writer of `stat` may have left undone: a quorum has it, and every other
     /// seat must get it too, or be put on record as behind.
     pub(super) async fn await_the_rest(&mut self, stat: Stat) -> Result<(), Refusal> {
-        let skips_joiner = !cairn_store::knobs::on("noskip") && self.may_lack(JOINER, stat) && Box::pin(self.is_settled(stat)).await;
+        let skips_joiner = self.may_lack(JOINER, stat) && Box::pin(self.is_settled(stat)).await;
         let mut stragglers = StragglerWait::new(self.coordinator, Duration::ZERO, self.deadline);
         loop {
             let (route, holding) = (&self.calls.route, Some(stat));

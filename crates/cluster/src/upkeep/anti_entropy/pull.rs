@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_disk::Priority;
 use cairn_map::{DiskId, Map, PartitionId};
-use cairn_store::{Key, Stat, knobs};
+use cairn_store::{Key, Stat};
 use futures::StreamExt;
 use futures::future::join;
 use parking_lot::Mutex;
@@ -55,8 +55,8 @@ impl PullGroup {
             ahead_of: Mutex::default(),
             passed_over: Mutex::default(),
             stopped: Mutex::default(),
-            short_each: each(knobs::get("short", SHORT_AT_ONCE as u64) as usize),
-            long_each: each(knobs::get("long", LONG_AT_ONCE as u64) as usize),
+            short_each: each(SHORT_AT_ONCE),
+            long_each: each(LONG_AT_ONCE),
         }
     }
 }
@@ -215,12 +215,12 @@ impl Pull<'_> {
         // A link writes only metadata, for which a window is ample.
         let size_bytes = if is_linked { node.config.window_bytes } else { stat.size_bytes() };
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
-        if joining && knobs::on("pace") && replica.store.seeks() {
-            let _turn = self.disk.intake.lock().await;
-            let slack = replica.store.slack_bytes().unwrap_or(u64::MAX).saturating_sub(self.disk.arriving.used().min(knobs::get("sub", 0) << 20));
-            let rate = (slack / knobs::get("pace", 0)).max(knobs::get("floor", 1000) * 1000);
-            let cost = std::time::Duration::from_secs_f64(size_bytes.min(8 << 20) as f64 / rate as f64);
-            self.host.sleep(cost).await;
+        if joining && size_bytes > 0 && replica.store.seeks() {
+            // What cannot fit is refused at once, so that the move soon goes to another disk.
+            drop(self.claim_room(size_bytes, joining)?);
+            let slack_bytes = || replica.store.slack_bytes();
+            let turn = self.disk.intake.wait(&*node.env.runtime, size_bytes, slack_bytes);
+            self.job.wait(Blocker::Gc, turn).await;
         }
         let _room = (size_bytes > 0).then(|| self.claim_room(size_bytes, joining)).transpose()?;
         let turn =

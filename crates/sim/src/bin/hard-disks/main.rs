@@ -155,7 +155,7 @@ async fn run(mut args: Args) -> Result<(), Violation> {
     let live_bytes = sizes.iter().sum();
     args.workload.objects = sizes.len() as u64;
     let world = World::found(layout(&args, live_bytes)).await?;
-    let doors = args.nodes - u32::from(args.kill_in.or(args.fail_in).or(args.pause_in).or(args.slow_in).is_some());
+    let doors = args.nodes - u32::from(args.kill_in.or(args.pause_in).or(args.slow_in).is_some());
     let load = Rc::new(Load::new(world.clone(), &args.workload, doors));
     let clones = args.cloned.then(|| {
         Clones::new(world.clone(), victims(&args, &world)[0], args.workload.sampler(), sizes.len())
@@ -177,16 +177,6 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         executor::spawn(keep_compacting(world.clone(), Duration::from_secs(seconds)));
     }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
-        if nth as u64 == cairn_store::knobs::get("fork", 0) {
-            fork_variants();
-        }
-        let rate = cairn_store::knobs::get("rate", rate.into()) as u32;
-        if cairn_store::knobs::on("kill") && args.fail_in.is_some() {
-            args.kill_in = args.fail_in.take();
-        }
-        if cairn_store::knobs::on("calm") {
-            args.fail_in = None;
-        }
         strike(&args, &world, nth);
         let duration = Duration::from_secs(seconds);
         let total_rate = f64::from(rate) * args.used_disks() as f64;
@@ -199,30 +189,6 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         clones.iter().for_each(|clones| clones.print_disks());
     }
     Ok(())
-}
-
-#[allow(unsafe_code)]
-fn fork_variants() {
-    use std::os::fd::IntoRawFd;
-    unsafe extern "C" {
-        safe fn fork() -> i32;
-        safe fn wait(status: usize) -> i32;
-        safe fn dup2(from: i32, to: i32) -> i32;
-    }
-    let out = std::env::var("OUT").unwrap();
-    for (nth, variant) in std::io::stdin().lines().map(Result::unwrap).enumerate() {
-        if nth as u64 >= cairn_store::knobs::get("jobs", 4) {
-            wait(0);
-        }
-        if fork() == 0 {
-            let file = std::fs::File::create(format!("{out}-{variant}.txt")).unwrap().into_raw_fd();
-            dup2(file, 1);
-            dup2(file, 2);
-            return cairn_store::knobs::set(&variant);
-        }
-    }
-    while wait(0) > 0 {}
-    std::process::exit(0);
 }
 
 async fn watch(world: &World, duration: Duration) -> Vec<Reading> {
