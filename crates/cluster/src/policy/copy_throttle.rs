@@ -9,7 +9,10 @@
 use std::time::Duration;
 
 use super::RateLimiter;
-use super::tuning::{BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES, INTAKE_SECONDS, INTAKE_TURN_BYTES, LEAST_INTAKE_BYTES_PER_SECOND};
+use super::tuning::{
+    BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES, INTAKE_SECONDS, INTAKE_TURN_BYTES,
+    LEAST_INTAKE_BYTES_PER_SECOND,
+};
 use crate::{Instant, Runtime};
 
 /// Whether bytes go to a disk or come from it.

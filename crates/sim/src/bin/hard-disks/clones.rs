@@ -118,7 +118,8 @@ impl Clones {
         let partitions = self.world.map().seated(self.victim).partitions.clone();
         loop {
             let map = self.world.map();
-            let disks = partitions.iter().flat_map(|id| map.partition(id)).flat_map(|it| it.disks());
+            let disks =
+                partitions.iter().flat_map(|id| map.partition(id)).flat_map(|it| it.disks());
             for disk in disks.filter(|&disk| disk != self.victim) {
                 self.loaded.borrow_mut().entry(disk).or_insert_with(|| {
                     executor::spawn(self.clone().load(disk, Random::from_rng(&mut random)));

@@ -495,3 +495,17 @@ fn a_disk_that_is_short_of_room_collects_sooner_and_not_behind_its_long_gets() {
     let (short, ample) = (gets_before(Priority::Bulk), gets_before(Priority::Background));
     assert!(short < ample && ample < 100, "{short}, {ample}");
 }
+
+#[test]
+fn short_reads_for_copies_go_to_the_drive_together_and_long_ones_singly() {
+    for (bytes, together) in [(4 * SECTOR, 4), (MIB / 4, 2), (MIB, 1)] {
+        let mut bench = Bench::new(WritePolicy::WriteThrough);
+        for nth in 0..8 {
+            bench.read(scattered(nth), bytes, Priority::Background, Activity::Repair);
+        }
+        bench.submit();
+        assert_eq!(bench.sent.len(), together);
+        bench.finish();
+        assert_eq!(bench.done.len(), 8);
+    }
+}
