@@ -47,5 +47,5 @@ Simulated, seed 1, with nothing else changed. Figures are the p99 of gets and pu
 ## What was checked
 
 - The model has the step, and the rule `OnlySettledVersionsSkipTheJoiner`. A put, a get and a move give 791,167 states and no violation, and one without the rule. A story shows that it also goes wrong if settling leaves the joiner out.
-- **A search that adds a settling member to those did not end in 15 minutes.** In the one that ended, only the first value is ever settled. Two stories cover a settled put.
+- A put, a settling member and a get, with a disk that is destroyed and rebuilt, give 1,389,138 states and no violation. The same with a planned move did not end in 15 minutes.
 - Two scenes: one demands that no copy is asked for, and the other breaks a promise without the rule. 1,500 fresh `cluster` seeds took the new path 392 times, with no violation.

@@ -38,7 +38,7 @@ pub fn quick() -> Vec<Bounds> {
     ]
 }
 
-/// Those that `cairn-spec` runs: 34 million states, and three minutes of ten cores.
+/// Those that `cairn-spec` runs: over 35 million states, and three minutes of ten cores.
 pub fn deep() -> Vec<Bounds> {
     vec![
         Bounds::new(&[Put, Delete], &[Crash]),
@@ -62,5 +62,6 @@ pub fn deep() -> Vec<Bounds> {
         Bounds::new(&[Put, Settle, GetAlone], &[MarkBehind]),
         Bounds::new(&[Delete, Put, GetAlone], &[Seal]),
         Bounds::new(&[Put], &[Any, Any]),
+        Bounds::new(&[Put, Settle, Get], &[Destroy]),
     ]
 }
