@@ -52,6 +52,8 @@ enum Program {
     Bench(Box<cairn_bench::BenchArgs>),
     /// Checks a running store against the reference model
     Verify(cairn_bench::VerifyArgs),
+    /// Checks a node's configuration file, and prints every setting with the value that it would have
+    CheckConfig(config::CheckConfigArgs),
     /// Verifies a disk whose node is stopped, and can export its objects. Writes nothing to it
     CheckDisk(offline::CheckArgs),
 }
@@ -68,6 +70,7 @@ impl Cli {
             Program::Admin(args) => operator::run(args)?,
             Program::Bench(args) => return cairn_bench::bench(*args),
             Program::Verify(args) => return operator::verify(args),
+            Program::CheckConfig(args) => config::check(&args)?,
             Program::CheckDisk(args) => return offline::run(&args),
         }
         Ok(ExitCode::SUCCESS)

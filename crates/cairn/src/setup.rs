@@ -1,5 +1,8 @@
 //! `cairn setup`: from a list of machines to a founded cluster, and the files that each needs.
 
+mod bundles;
+mod warnings;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::{IpAddr, ToSocketAddrs};
@@ -10,7 +13,7 @@ use cairn_map::registry::{Etcd, Registry};
 use cairn_map::{Change, REPLICAS};
 
 use crate::authority::{self, Authority};
-use crate::config::{Config, Draft, Setting};
+use crate::config::{Config, Draft, Setting, revise};
 use crate::founding::{Founding, NEVER_RESTORED};
 use crate::manifest::{Manifest, ManifestNode};
 use crate::secrets::{self, SECRET_FILE, TOKEN_FILE};
@@ -86,16 +89,25 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     let shared = out.join("nodes");
     let (mut files, mut nodes, mut configs) = (Vec::new(), Vec::new(), Vec::new());
     let mut changes = Vec::from_iter(args.never_restored.then_some(NEVER_RESTORED));
+    let file_of = |machine: &Machine| shared.join(format!("{}.toml", machine.name));
+    let (mut added, mut revised) = (Vec::new(), Vec::new());
     for machine in &machines {
-        let (text, config) = draft(&args, machine, machines.len())
-            .finish(&args.set, &shared)
-            .context("these options do not work")?;
-        let file = shared.join(format!("{}.toml", machine.name));
+        let file = file_of(machine);
         // A file that is there may have been edited since.
         let config = if file.exists() {
-            Config::load(&file)?
+            let (text, config) = revise(&file, &args.set)
+                .with_context(|| format!("{} cannot be set up", machine.name))?;
+            if let Some(text) = text {
+                revised.push(&*machine.name);
+                files.push((file.clone(), text));
+            }
+            config
         } else {
+            let (text, config) = draft(&args, machine, machines.len())
+                .finish(&args.set, &shared)
+                .context("these options do not work")?;
             config.check_zone_beside(&configs)?;
+            added.push(&*machine.name);
             files.push((file.clone(), text));
             config
         };
@@ -136,23 +148,16 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         check_metrics(&config.registry.connect_to_etcd(None)?, config).await?;
     }
     for (file, text) in files {
-        fs::write(file, text)?;
+        secrets::write_private(&file, text)?;
+    }
+    for (machine, config) in machines.iter().zip(&configs) {
+        bundles::write(&out.join("machines").join(&machine.name), &file_of(machine), config)?;
     }
     Manifest::new(&founding.key, config, nodes)?.save(&out)?;
 
-    let (out, shared, first) = (out.display(), shared.display(), &machines[0].name);
-    println!(
-        "The cluster is founded. Copy {shared} to each machine, with `cp -a`, `scp -rp` or `rsync -a`,
-and start each node there. `--format` is for its first start only:
-
-  cairn node --config {shared}/{first}.toml --format
-
-Then, from here:
-
-  cairn admin --cluster {out} wait
-
-The first access key is in {out}/cluster.json."
-    );
+    warnings::of(&configs).for_each(|warning| eprintln!("Warning: {warning}.\n"));
+    say_what_is_next(&out, is_new, &added, &revised);
+    let out = out.display();
     let (choice, other) = match (is_new, args.never_restored) {
         (true, false) => (WAITS_AFTER_A_POWER_CUT, true),
         (true, true) => (IS_NEVER_RESTORED, false),
@@ -162,6 +167,35 @@ The first access key is in {out}/cluster.json."
     };
     println!("\n{choice}\n\n  cairn admin --cluster {out} never-restored {other}");
     Ok(())
+}
+
+fn say_what_is_next(out: &Path, is_new: bool, added: &[&str], revised: &[&str]) {
+    let out = out.display();
+    let copy = format!("copy {out}/machines/NAME to its machine, with `cp -a`, `scp -rp` or `rsync -a`");
+    match is_new {
+        true => println!("The cluster is founded. The first access key is in {out}/cluster.json."),
+        false => println!("The cluster exists. Only --set changes the nodes that it has; other options are for new ones."),
+    }
+    if !revised.is_empty() {
+        println!("\nSettings have changed for {}. For each, one at a time,\n{copy}, and restart it.", revised.join(", "));
+    } else if !is_new {
+        println!("\nNo setting of those nodes has changed.");
+    }
+    if !is_new && !added.is_empty() {
+        println!("\nNew nodes: {}.", added.join(", "));
+    }
+    if is_new || !added.is_empty() {
+        println!(
+            "\nFor each new node, {copy},
+and start it there. `--format` is for its first start only:
+
+  cairn node --config NAME.toml --format
+
+Then, from here:
+
+  cairn admin --cluster {out} wait"
+        );
+    }
 }
 
 /// Fails if URLs were given for etcd's metrics, and do not show when it restarts.
@@ -208,7 +242,7 @@ fn draft(args: &SetupArgs, machine: &Machine, machines: usize) -> Draft {
 fn parse_hosts(text: &str, default_port: u16) -> Result<Vec<Machine>> {
     let mut machines = Vec::new();
     let (mut names, mut ports) = (BTreeSet::new(), BTreeSet::new());
-    for (number, line) in (1..).zip(text.lines()) {
+    for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
         let words: Vec<_> =
             line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
         let (host, zone, name) = match words[..] {

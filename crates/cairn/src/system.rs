@@ -137,6 +137,18 @@ pub fn make_private_folder(path: &Path) -> Result<()> {
     made.with_context(|| format!("cannot make the folder {}", path.display()))
 }
 
+/// Where `cairn dev` writes a node's process id, in its `state_dir`.
+pub const PID_FILE: &str = "pid";
+
+/// Has the [`PID_FILE`] in `folder`, if there is one, name this process.
+pub fn renew_pid_file(folder: &Path) -> Result<()> {
+    let (path, pid) = (folder.join(PID_FILE), std::process::id().to_string());
+    match fs::read_to_string(&path) {
+        Ok(old) if old.trim() != pid => crate::secrets::write_private(&path, pid + "\n"),
+        _ => Ok(()),
+    }
+}
+
 /// Says that a folder is in use, and by which process, for exactly as long as that process lives.
 pub struct FolderLock {
     _file: File,

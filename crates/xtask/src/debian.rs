@@ -21,6 +21,8 @@ const PACKAGES: &[Package] = &[
     NFTABLES,
     IPROUTE,
     FAKETIME,
+    Package { name: "haproxy", probe: "haproxy -v" },
+    Package { name: "nginx", probe: "nginx -v" },
     Package { name: "rclone", probe: "rclone version" },
     Package { name: "restic", probe: "restic version" },
     Package { name: "python3-venv", probe: "python3 -c 'import ensurepip, venv'" },

@@ -21,7 +21,7 @@ use clap::Parser;
 enum Task {
     /// Runs the unit tests, and the quick scenes on one seed. It installs nothing.
     Check,
-    /// Checks formatting, and runs clippy, ruff and mypy.
+    /// Checks formatting, and runs clippy, ruff, mypy and ESLint.
     Lint,
     /// Installs what the tests need, and runs them all.
     Test {
@@ -119,6 +119,7 @@ fn lint() -> Result<()> {
     let typed =
         ["--follow-imports=skip", "versions.py", "versions_doctored.py", "versions_judge.py"];
     run(Command::new(mypy).args(options).args(typed).current_dir(repository().join("audit")))?;
+    run(sdk::eslint()?.args(["--max-warnings", "0", "crates/cairn/src"]))?;
     // In a folder of its own, so that it need not wait for another build.
     run(cargo()
         .args(["clippy", "--workspace", "--all-targets", "--target-dir"])

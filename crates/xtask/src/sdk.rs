@@ -1,5 +1,6 @@
-//! Amazon's SDKs for JavaScript and for Rust, from npm and crates.io, under `target/`.
+//! Amazon's SDKs for JavaScript and for Rust, and ESLint, from npm and crates.io, under `target/`.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::path::PathBuf;
 use std::process::Command;
@@ -7,24 +8,39 @@ use std::process::Command;
 use anyhow::Result;
 
 use crate::python::Client;
-use crate::{cargo, debian, install_once, run};
+use crate::{cargo, debian, install_once, repository, run};
 
-const PACKAGES: &str = include_str!("../javascript/package.json");
-const LOCKED: &str = include_str!("../javascript/package-lock.json");
 const S3S_E2E: &str = "s3s-e2e@0.14.1";
 
 /// The `node_modules` that has the JavaScript SDK.
 pub fn javascript() -> Result<PathBuf> {
-    let node = Client::Node.programs()?;
-    let home = install_once("javascript", LOCKED, |home| {
-        fs::write(home.join("package.json"), PACKAGES)?;
-        fs::write(home.join("package-lock.json"), LOCKED)?;
-        run(Command::new(node.join("npm"))
-            .args(["ci", "--ignore-scripts", "--no-audit", "--no-fund"])
-            .env("PATH", format!("{}:{}", node.display(), debian::search_path()))
-            .current_dir(home))
+    let locked = include_str!("../javascript/package-lock.json");
+    node_modules("javascript", include_str!("../javascript/package.json"), locked)
+}
+
+/// ESLint, with the repository's settings.
+pub fn eslint() -> Result<Command> {
+    let locked = include_str!("../eslint/package-lock.json");
+    let modules = node_modules("eslint", include_str!("../eslint/package.json"), locked)?;
+    let mut eslint = with_node(modules.join(".bin/eslint"))?;
+    eslint.env("NODE_PATH", modules).current_dir(repository());
+    Ok(eslint)
+}
+
+fn node_modules(name: &str, packages: &str, locked: &str) -> Result<PathBuf> {
+    let mut npm = with_node("npm")?;
+    let home = install_once(name, locked, |home| {
+        fs::write(home.join("package.json"), packages)?;
+        fs::write(home.join("package-lock.json"), locked)?;
+        run(npm.args(["ci", "--ignore-scripts", "--no-audit", "--no-fund"]).current_dir(home))
     })?;
     Ok(home.join("node_modules"))
+}
+
+fn with_node(program: impl AsRef<OsStr>) -> Result<Command> {
+    let mut command = Command::new(program);
+    command.env("PATH", format!("{}:{}", Client::Node.programs()?.display(), debian::search_path()));
+    Ok(command)
 }
 
 /// The folder that has `s3s-e2e`: conformance tests that use the Rust SDK.

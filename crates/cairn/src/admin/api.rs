@@ -171,6 +171,12 @@ pub struct Status {
     /// What is broken though the cluster is whole.
     #[serde(default)]
     pub warnings: Vec<String>,
+    /// Why some requests fail now; empty if none need.
+    #[serde(default)]
+    pub outages: Vec<String>,
+    /// Of the disks that can be given new objects.
+    #[serde(default)]
+    pub room: Room,
     /// Whether an operator has said that machines and etcd are never restored.
     #[serde(default)]
     pub never_restored: bool,
@@ -197,6 +203,15 @@ pub struct Status {
     pub public_buckets: Vec<String>,
     /// Without their secrets.
     pub keys: Vec<KeyStatus>,
+}
+
+/// How full some disks are, with every copy counted.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Room {
+    /// What they hold, or are about to be given by draining disks.
+    pub used_bytes: u64,
+    /// What they can hold.
+    pub capacity_bytes: u64,
 }
 
 /// A partition that is in doubt.
@@ -232,6 +247,9 @@ pub struct NodeStatus {
     pub zone: String,
     /// Where other nodes reach it.
     pub address: String,
+    /// The URL of its admin endpoint, if it answered.
+    #[serde(default)]
+    pub console: Option<String>,
     /// Whether it answered just now.
     pub answers: bool,
     /// The version of Cairn that it runs, or ran when it last reported.

@@ -6,7 +6,9 @@ mod commands;
 mod console;
 mod objects;
 mod plots;
+mod service;
 mod status;
+mod tickets;
 mod token;
 
 use std::sync::Arc;
@@ -54,7 +56,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
     };
     let clients = Clients::new("admin", limits, &mut metrics.registry());
     let guard = token::Guard::new(&token, &mut metrics.registry());
-    let tickets = objects::Tickets::new(&token);
+    let tickets = tickets::Tickets::new(&token);
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
         .route(JOBS_PATH, get(jobs))

@@ -1,20 +1,18 @@
-//! Listing, uploading and downloading for the console's bucket browser.
+//! Listing, uploading, downloading and deleting for the console's bucket browser.
 //!
 //! Objects are other people's bytes, and this port holds the admin token. So whatever an object
 //! says that it is, it leaves here as an opaque attachment.
 
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use aws_lc_rs::hmac;
 use axum::body::Body;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
-use axum::{Json, Router};
-use cairn_cluster::{ByteRange, Error, ListQuery};
-use cairn_map::Bucket;
+use axum::{Extension, Json, Router};
+use cairn_cluster::{Address, ByteRange, Error, ListQuery, ListedVersion};
+use cairn_map::Versioning;
 use futures::StreamExt;
 use md5::{Digest, Md5};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -22,60 +20,20 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::api::ObjectName;
+use super::tickets::{Ticket, Tickets};
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
 
 const PAGE_ENTRIES: usize = 100;
-const TICKET_LIFE_S: u64 = 600;
-
-/// A browser cannot add the token to an image or a download, and a cookie would also go to the S3
-/// port. So each listed object comes with a link that is good for that object, for a while.
-#[derive(Clone)]
-pub struct Tickets(hmac::Key);
-
-#[derive(Deserialize)]
-struct Ticket {
-    bucket: String,
-    /// The name may pass to another owner.
-    bucket_id: u64,
-    key: String,
-    expires: u64,
-    signature: String,
-}
-
-impl Tickets {
-    pub fn new(token: &str) -> Self {
-        Self(hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes()))
-    }
-
-    fn link(&self, bucket: &Bucket, key: &str) -> String {
-        let (bucket, id, expires) = (&bucket.name, bucket.id.0, now_s() + TICKET_LIFE_S);
-        let signature = hex::encode(hmac::sign(&self.0, &signed(bucket, id, key, expires)));
-        let key = utf8_percent_encode(key, NON_ALPHANUMERIC);
-        format!(
-            "/download?bucket={bucket}&bucket_id={id}&key={key}&expires={expires}&signature={signature}"
-        )
-    }
-
-    fn admits(&self, Ticket { bucket, bucket_id, key, expires, signature }: &Ticket) -> bool {
-        let signature = hex::decode(signature).unwrap_or_default();
-        hmac::verify(&self.0, &signed(bucket, *bucket_id, key, *expires), &signature).is_ok()
-            && now_s() < *expires
-    }
-}
-
-fn signed(bucket: &str, id: u64, key: &str, expires: u64) -> Vec<u8> {
-    serde_json::to_vec(&("download", bucket, id, key, expires)).expect("plain data always encodes")
-}
-
-fn now_s() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
-}
 
 /// These need the token.
 pub(super) fn routes(tickets: Tickets) -> Router<Arc<Daemon>> {
-    let list = async move |daemon, query| list(daemon, query, &tickets).await;
-    Router::new().route("/v1/objects", get(list)).route("/v1/object", put(upload))
+    Router::new()
+        .route("/v1/objects", get(list))
+        .route("/v1/versions", get(versions))
+        .route("/v1/link", get(link))
+        .route("/v1/object", put(upload).delete(delete))
+        .layer(Extension(tickets))
 }
 
 pub(super) fn download_route(tickets: Tickets) -> Router<Arc<Daemon>> {
@@ -97,6 +55,7 @@ struct Folder {
 
 #[derive(Serialize)]
 struct Contents {
+    versioning: &'static str,
     folders: Vec<String>,
     objects: Vec<Listed>,
     next: Option<String>,
@@ -110,19 +69,49 @@ struct Listed {
     link: String,
 }
 
+/// An object, or one of its versions.
+#[derive(Deserialize)]
+struct VersionName {
+    bucket: String,
+    key: String,
+    version: Option<String>,
+}
+
+#[derive(Serialize)]
+struct History {
+    versions: Vec<Version>,
+    next: Option<String>,
+}
+
+#[derive(Serialize)]
+struct Version {
+    version: String,
+    size_bytes: u64,
+    modified_ms: u64,
+    is_marker: bool,
+    is_latest: bool,
+}
+
+fn address<'a>(name: &'a str, version: Option<&str>) -> Answer<Address<'a>> {
+    Ok(Address { name, version_id: version.map(str::parse).transpose().map_err(refused)? })
+}
+
 fn refused(error: Error) -> (StatusCode, String) {
-    match error {
-        Error::NoSuchBucket | Error::NoSuchKey | Error::DeleteMarker { .. } => {
-            (StatusCode::NOT_FOUND, format!("{error}\n"))
+    let status = match error {
+        Error::NoSuchBucket | Error::NoSuchKey | Error::NoSuchVersion | Error::DeleteMarker { .. } => StatusCode::NOT_FOUND,
+        Error::KeyTooLong | Error::InvalidVersionId => StatusCode::BAD_REQUEST,
+        Error::ConditionFailed { .. } => {
+            return (StatusCode::PRECONDITION_FAILED, "an object of that name exists\n".into());
         }
-        error => unavailable(error.into()),
-    }
+        _ => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    (status, format!("{error}\n"))
 }
 
 async fn list(
     State(daemon): Shared,
     Query(folder): Query<Folder>,
-    tickets: &Tickets,
+    Extension(tickets): Extension<Tickets>,
 ) -> Answer<Json<Contents>> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&folder.bucket).await.map_err(refused)?;
@@ -130,12 +119,60 @@ async fn list(
     let query = ListQuery { prefix, after, delimiter, limit: PAGE_ENTRIES, possibly_stale: false };
     let page = coordinator.list(&bucket, &query).await.map_err(refused)?;
     let objects = page.entries.into_iter().map(|(key, info)| Listed {
-        link: tickets.link(&bucket, &key),
+        link: tickets.link(&bucket, key.as_str().into()),
         size_bytes: info.size_bytes,
         modified_ms: info.attributes.modified_ms,
         key,
     });
-    Ok(Json(Contents { folders: page.prefixes, objects: objects.collect(), next: page.next }))
+    let versioning = match bucket.settings.versioning {
+        Versioning::Off => "off",
+        Versioning::Enabled => "enabled",
+        Versioning::Suspended => "suspended",
+    };
+    Ok(Json(Contents { versioning, folders: page.prefixes, objects: objects.collect(), next: page.next }))
+}
+
+/// Newest first, from after the version that is named.
+async fn versions(State(daemon): Shared, Query(name): Query<VersionName>) -> Answer<Json<History>> {
+    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
+    let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
+    let after_id = address(&name.key, name.version.as_deref())?.version_id;
+    let (prefix, after) = (name.key.clone(), after_id.map(|_| name.key.clone()));
+    let query = ListQuery { prefix, after, limit: PAGE_ENTRIES, ..ListQuery::default() };
+    let page = coordinator.list_versions(&bucket, &query, after_id).await.map_err(refused)?;
+    let own = page.entries.into_iter().take_while(|(key, _)| *key == name.key);
+    let versions = Vec::from_iter(own.map(|(_, ListedVersion { info, is_latest })| Version {
+        version: info.version_id.to_string(),
+        size_bytes: info.size_bytes,
+        modified_ms: info.attributes.modified_ms,
+        is_marker: info.is_marker(),
+        is_latest,
+    }));
+    let last = versions.last().filter(|_| page.next == Some(name.key));
+    Ok(Json(History { next: last.map(|it| it.version.clone()), versions }))
+}
+
+/// A link to an object that exists.
+async fn link(
+    State(daemon): Shared,
+    Query(name): Query<VersionName>,
+    Extension(tickets): Extension<Tickets>,
+) -> Answer<Json<String>> {
+    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
+    let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
+    let address = address(&name.key, name.version.as_deref())?;
+    match coordinator.get_ignoring_tags(&bucket, address, ByteRange::Nothing.into()).await {
+        // It is there to be replaced, and the download will say why it cannot be read.
+        Ok(_) | Err(Error::Damaged) => Ok(Json(tickets.link(&bucket, address))),
+        Err(error) => Err(refused(error)),
+    }
+}
+
+async fn delete(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<()> {
+    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
+    let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
+    tracing::info!(?name, "an operator deletes an object");
+    coordinator.delete(&bucket, &name.key).await.map(drop).map_err(refused)
 }
 
 async fn upload(
@@ -161,7 +198,12 @@ async fn upload(
     }
     let metadata =
         headers.get(header::CONTENT_TYPE).map(cairn_s3::of_content_type).unwrap_or_default();
-    put.commit(digest.finalize().into(), metadata).await.map(drop).map_err(refused)
+    let etag = digest.finalize().into();
+    let written = match headers.contains_key(header::IF_NONE_MATCH) {
+        true => put.commit_if(etag, metadata, &|present| present.is_none()).await,
+        false => put.commit(etag, metadata).await,
+    };
+    written.map(drop).map_err(refused)
 }
 
 async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
@@ -170,8 +212,9 @@ async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
     if bucket.id.0 != ticket.bucket_id {
         return Err(refused(Error::NoSuchBucket));
     }
+    let address = address(&ticket.key, ticket.version.as_deref())?;
     let object = coordinator
-        .get_ignoring_tags(&bucket, &ticket.key, ByteRange::ALL.into())
+        .get_ignoring_tags(&bucket, address, ByteRange::ALL.into())
         .await
         .map_err(refused)?;
     let file_name =

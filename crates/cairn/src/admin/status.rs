@@ -12,13 +12,14 @@ use super::api::{
     ALL_BUCKETS, DiskState, DiskStatus, Doubt, KeyStatus, Location, NodeJobs, NodeStatus, Replica,
     Status,
 };
+use super::service;
 use crate::daemon::{AdminCall, Daemon, LocalDisk};
 
 pub(super) const NODES_AT_ONCE: usize = 128;
 
 /// Asks the nodes rather than the registry, which may be the very thing that is wrong.
 pub async fn gather(daemon: &Daemon) -> Result<Status> {
-    let Diagnosis { troubles, warnings, releases } = daemon.diagnose().await?;
+    let Diagnosis { troubles, mut warnings, releases } = daemon.diagnose().await?;
     let map = daemon.host()?.node().map();
     let asked: Vec<_> =
         map.nodes().map(|node| node_status(daemon, &map, node, releases.get(&node.id))).collect();
@@ -32,7 +33,10 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     let drained = map.disks().filter(|disk| disk.draining && disk.presence == Presence::Up);
     let to_hand_over: usize = drained.map(|disk| disk.leftover.len()).sum();
     let public = map.buckets().filter(|bucket| bucket.settings.public_read);
+    warnings.extend(service::room_warning(&nodes));
     Ok(Status {
+        outages: service::outages(&map, &nodes),
+        room: service::room(&nodes),
         to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
         level: map.active_level().0,
@@ -103,7 +107,10 @@ async fn node_status(
     node: &cairn_map::Node,
     release: Option<&Release>,
 ) -> NodeStatus {
-    let answer = daemon.send::<Vec<LocalDisk>>(node, AdminCall::Disks).await;
+    let (answer, console) = tokio::join!(
+        daemon.send::<Vec<LocalDisk>>(node, AdminCall::Disks),
+        daemon.send(node, AdminCall::AdminUrl)
+    );
     let answers = answer.is_ok();
     let mut local = answer.unwrap_or_default();
     let mut disks = Vec::new();
@@ -127,7 +134,7 @@ async fn node_status(
     disks.sort_by_key(|disk| shortest_first(&disk.path.to_string_lossy()));
     let cairn_map::Node { name, zone, address, .. } = node.clone();
     let (build, max_level) = release.map(|it| (it.build.clone(), it.level.0)).unzip();
-    NodeStatus { name, zone, address, answers, build, max_level, disks }
+    NodeStatus { name, zone, address, console: console.ok(), answers, build, max_level, disks }
 }
 
 /// Puts `n9` before `n10`, and `sdz` before `sdaa`.

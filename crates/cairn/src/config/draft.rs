@@ -4,8 +4,9 @@ use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::str::FromStr;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use toml::{Table, Value};
+use toml_edit::{DocumentMut, Item};
 
 use super::Config;
 
@@ -25,6 +26,38 @@ impl FromStr for Setting {
         let value = value.parse().unwrap_or_else(|_| value.into());
         Ok(Self { name: name.trim().into(), value })
     }
+}
+
+/// What a node would make of `file` with `settings` changed, and its new text if any differs. Its
+/// comments and its other settings stay.
+pub fn revise(file: &Path, settings: &[Setting]) -> Result<(Option<String>, Config)> {
+    let before = Config::load(file)?;
+    let text = std::fs::read_to_string(file)?;
+    let mut document: DocumentMut = text.parse()?;
+    for Setting { name, value } in settings {
+        let mut item = document.as_item_mut();
+        for key in name.split('.') {
+            let table = item.or_insert(toml_edit::table()).as_table_like_mut();
+            item = table.with_context(|| format!("`{name}` is no setting"))?.entry(key).or_insert(Item::None);
+        }
+        let mut value: toml_edit::Value = value.to_string().parse()?;
+        if let Some(old) = item.as_value() {
+            *value.decor_mut() = old.decor().clone();
+        }
+        *item = value.into();
+    }
+    let revised = document.to_string();
+    if revised.parse::<Table>()? == text.parse::<Table>()? {
+        return Ok((None, before));
+    }
+    let after = Config::parse(&revised, file.parent().context("a file has a folder")?)?;
+    let fixed = |it: &Config| (it.name.clone(), it.state_dir.clone(), it.registry.prefix.clone());
+    ensure!(
+        fixed(&after) == fixed(&before),
+        "with another `name`, `state_dir` or `registry.prefix` the node would not find its data or \
+         its cluster; edit the file if you mean it"
+    );
+    Ok((Some(revised), after))
 }
 
 /// A configuration file in the making.

@@ -1,6 +1,7 @@
 //! A node's configuration file. `docs/configuration.md` describes each setting.
 
 mod draft;
+mod effective;
 mod registry;
 mod tls;
 
@@ -20,9 +21,10 @@ use cairn_store::{Geometry, LatencyLimits};
 use cairn_units::{some_capacity, some_duration};
 use serde::Deserialize;
 
-pub use self::draft::{Draft, Setting};
+pub use self::draft::{Draft, Setting, revise};
+pub use self::effective::{CheckConfigArgs, check};
 pub use self::registry::RegistrySettings;
-use self::tls::TlsSettings;
+pub use self::tls::TlsSettings;
 use crate::{secrets, system};
 
 const SMALLEST_DISK: ByteSize = ByteSize::mib(64);
@@ -199,6 +201,15 @@ impl Config {
         secrets::read_token(&self.admin_token_file).context("`admin_token_file`")
     }
 
+    /// The secrets and certificates that it names.
+    pub fn files(&self) -> impl Iterator<Item = &Path> {
+        let RegistrySettings { authority_file, certificate_file, key_file, .. } = &self.registry;
+        let etcd = [authority_file, certificate_file, key_file].into_iter().flatten();
+        let tls = self.tls.iter().flat_map(TlsSettings::paths);
+        let own = [&self.secret_file, &self.admin_token_file];
+        own.into_iter().chain(tls).chain(etcd).map(PathBuf::as_path)
+    }
+
     /// Where a client finds `port`, which is the S3 or the admin one.
     pub fn url(&self, port: SocketAddr) -> String {
         match &self.tls {
@@ -260,6 +271,12 @@ impl Listen {
     /// Where other nodes reach this one.
     pub fn advertised(&self) -> SocketAddr {
         self.advertise.unwrap_or(self.nodes)
+    }
+
+    /// One of its ports, at an address that can be dialled.
+    pub fn reachable(&self, port: SocketAddr) -> SocketAddr {
+        let ip = if port.ip().is_unspecified() { self.advertised().ip() } else { port.ip() };
+        SocketAddr::new(ip, port.port())
     }
 
     /// The address to dial from, so that a firewall sees one address for each node.

@@ -1,20 +1,18 @@
 //! The `[tls]` table.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use serde::Deserialize;
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::sign::CertifiedKey;
 
 use crate::secrets;
 
 /// What the S3 and admin ports show to their clients.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsSettings {
     pub certificate_file: PathBuf,
@@ -30,8 +28,12 @@ impl TlsSettings {
         [&mut self.certificate_file, &mut self.key_file].into_iter().chain(&mut self.authority_file)
     }
 
+    pub(super) fn paths(&self) -> impl Iterator<Item = &PathBuf> {
+        [&self.certificate_file, &self.key_file].into_iter().chain(&self.authority_file)
+    }
+
     /// Reads the files.
-    pub fn acceptor(&self) -> Result<TlsAcceptor> {
+    pub fn identity(&self) -> Result<CertifiedKey> {
         let chain = CertificateDer::pem_file_iter(&self.certificate_file)
             .and_then(Iterator::collect)
             .context("`tls.certificate_file`")?;
@@ -40,12 +42,7 @@ impl TlsSettings {
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes())
             .ok()
             .context("`tls.key_file` holds no private key in PEM")?;
-        let mut config = ServerConfig::builder_with_provider(Arc::new(default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, key)
-            .context("`tls.certificate_file` must begin with the certificate of `tls.key_file`")?;
-        config.alpn_protocols = vec![b"http/1.1".into()];
-        Ok(Arc::new(config).into())
+        CertifiedKey::from_der(chain, key, &default_provider())
+            .context("`tls.certificate_file` must begin with the certificate of `tls.key_file`")
     }
 }

@@ -37,6 +37,8 @@ pub enum AdminCall {
     Stat(DiskId, Key),
     /// Tries the configured disks that could not be opened once more.
     OpenMissingDisks,
+    /// Answered with where a browser finds the node's admin endpoint.
+    AdminUrl,
     /// Answered with a number that no other process has.
     Identify,
     /// Answered with whether the node is stopping, and still has requests to finish.
@@ -62,6 +64,7 @@ impl AdminCall {
     fn timeout(&self) -> Duration {
         Duration::from_secs(match self {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
+            Self::AdminUrl => 3,
             Self::IsFinishing => 1,
             Self::Identify => 3,
             Self::OpenMissingDisks => 30,
@@ -114,6 +117,10 @@ impl Daemon {
             AdminCall::Disks => {}
             AdminCall::OpenMissingDisks => self.open_missing_disks().await,
             AdminCall::Identify => return Ok(to_value(self.instance)?),
+            AdminCall::AdminUrl => {
+                let listen = &self.config.listen;
+                return Ok(self.config.url(listen.reachable(listen.admin)).into());
+            }
             AdminCall::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
             AdminCall::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
             AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),

@@ -90,7 +90,7 @@ impl DevFolder {
             authority.iter().try_for_each(|authority| authority.certify(&config))?;
             fs::write(&file, format!("# `cairn dev` writes this anew at each start.\n\n{text}"))?;
             nodes.push(ManifestNode {
-                pid_file: Some(folder.join("pid")),
+                pid_file: Some(folder.join(crate::system::PID_FILE)),
                 ..ManifestNode::new(&config, &program, &file)
             });
             last = Some(config);

@@ -3,6 +3,7 @@
 mod client;
 mod tables;
 mod verify;
+mod wait;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
@@ -19,8 +20,6 @@ use crate::config::Config;
 use crate::manifest::Manifest;
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
-/// The controller starts moves in waves, so one quiet look does not mean that it has finished.
-const QUIET_LOOKS: u32 = 3;
 /// How long `wait` gives nodes that have only just been started to answer at all.
 const START_TIME: Duration = Duration::from_secs(60);
 
@@ -74,12 +73,20 @@ enum Action {
     Keys,
     /// Shows the progress of rebuilds and moves until they are over and the cluster is whole
     #[command(visible_alias = "rebuild")]
-    Wait,
+    Wait {
+        /// Fail if that takes longer than this, such as 90s or 4h [default: no limit]
+        #[arg(long, value_name = "TIME", value_parser = cairn_units::duration)]
+        timeout: Option<Duration>,
+    },
     #[command(flatten)]
     Command(Command),
 }
 
 pub fn run(args: AdminArgs) -> Result<()> {
+    let progress = wait::Progress::default();
+    if let Action::Wait { timeout: Some(timeout) } = args.action {
+        progress.fail_after(timeout);
+    }
     let (client, status) = connect(&args)?;
     match &args.action {
         Action::Status => args.show(&status, tables::status(&status)),
@@ -96,8 +103,8 @@ pub fn run(args: AdminArgs) -> Result<()> {
             args.show(&location, tables::location(&location))
         }
         Action::Keys => args.show(&status.keys, tables::keys(&status)),
-        Action::Wait => {
-            let status = wait(&client, status)?;
+        Action::Wait { .. } => {
+            let status = wait::until_whole(&client, status, &progress)?;
             args.show(&status, tables::headline(&status))
         }
         Action::Command(command) => {
@@ -183,7 +190,7 @@ fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
     };
     let began = Instant::now();
     let mut found = first_to_answer(&clients);
-    if let (Action::Wait, Err(error)) = (&args.action, &found) {
+    if let (Action::Wait { .. }, Err(error)) = (&args.action, &found) {
         eprintln!("{error}\nTrying again for {START_TIME:?}.");
         while found.is_err() && began.elapsed() < START_TIME {
             std::thread::sleep(POLL_EVERY);
@@ -275,26 +282,6 @@ fn confirm(warning: &str) -> Result<()> {
     Ok(())
 }
 
-fn wait(client: &AdminClient, mut status: Status) -> Result<Status> {
-    let style =
-        ProgressStyle::with_template("{bar:30} {pos}/{len} partitions, {eta} left  {wide_msg}")?;
-    let bar = ProgressBar::new(0).with_style(style);
-    let mut quiet_looks = 0;
-    loop {
-        let left = status.to_move as u64;
-        quiet_looks = if left == 0 && status.troubles.is_empty() { quiet_looks + 1 } else { 0 };
-        if quiet_looks == QUIET_LOOKS {
-            bar.finish_and_clear();
-            return Ok(status);
-        }
-        let length = bar.length().unwrap_or(0).max(bar.position() + left);
-        bar.set_length(length);
-        bar.set_position(length - left);
-        bar.set_message(status.troubles.first().cloned().unwrap_or_default());
-        std::thread::sleep(POLL_EVERY);
-        status = client.status()?;
-    }
-}
 
 /// The scrub goes on if this is interrupted.
 fn follow_scrub(client: &AdminClient) -> Result<()> {

@@ -12,6 +12,9 @@ pub fn headline(status: &Status) -> String {
         [] => "Whole: every partition has three good copies.".to_owned(),
         troubles => format!("NOT WHOLE:\n  {}", troubles.join("\n  ")),
     };
+    if !status.outages.is_empty() {
+        text += &format!("\nSOME REQUESTS FAIL:\n  {}", status.outages.join("\n  "));
+    }
     for warning in &status.warnings {
         text += &format!("\nWarning: {warning}");
     }

@@ -1,4 +1,4 @@
-//! The console in a real browser. The steps are in `browse.py`.
+//! The console in a real browser. The steps are in `browse.py` and `operate.py`.
 //!
 //! Set `CAIRN_SCREENSHOTS` to a folder to keep pictures of it.
 
@@ -11,6 +11,42 @@ use std::process::Command;
 
 use cairn_xtask::python::Client;
 use harness::{Cluster, Process, cairn, succeeded};
+
+fn run(script: &str, cluster: &Cluster, arguments: &[&str]) {
+    let mut python = Command::new(Client::Playwright.programs().unwrap().join("python"));
+    python.arg(format!("{}/tests/console/{script}", env!("CARGO_MANIFEST_DIR")));
+    succeeded(python.arg(cluster.manifest_path()).args(arguments).output().unwrap()).unwrap();
+}
+
+/// Takes `steps` in four nodes of one disk, with a public bucket and one that keeps versions.
+fn operate(steps: &[&str]) -> Cluster {
+    let cluster = Cluster::dev(&["--nodes", "4", "--disks", "1"]);
+    let (open, kept) = (cluster.s3(0, "open"), cluster.s3(0, "kept"));
+    open.create_public_bucket().unwrap();
+    kept.create_bucket().unwrap();
+    let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    kept.configure("versioning", enabled).unwrap();
+    run("operate.py", &cluster, steps);
+    cluster
+}
+
+#[test]
+fn buckets_keys_and_objects_are_managed_from_the_console() {
+    operate(&["make_a_bucket_and_a_key", "upload_over_a_name", "search_reload_and_delete", "look_at_versions"]);
+}
+
+#[test]
+fn a_paused_node_and_two_dead_ones_each_show_as_what_they_are() {
+    let cluster = operate(&["pause_the_node_of_the_page", "kill_one_node_and_then_another"]);
+    let status = cluster.admin(&["status"]).unwrap();
+    assert!(status.contains("SOME REQUESTS FAIL") && status.contains("fewer than two"), "{status}");
+}
+
+#[test]
+fn a_cluster_that_fills_up_gives_a_warning_and_then_says_that_it_is_full() {
+    let status = operate(&["drain_a_node", "fill_the_disks"]).admin(&["status"]).unwrap();
+    assert!(status.contains("are on full disks") && status.contains("nearly full"), "{status}");
+}
 
 #[test]
 fn the_console_shows_the_truth_and_runs_nobody_elses_script() {
@@ -29,9 +65,6 @@ fn the_console_shows_the_truth_and_runs_nobody_elses_script() {
     }
     s3.put("<img src=x onerror=alert(1)>/\"'><svg onload=alert(1)>.png", b"hostile").unwrap();
 
-    let mut browse = Command::new(Client::Playwright.programs().unwrap().join("python"));
-    browse.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/console/browse.py"));
-    succeeded(browse.arg(cluster.manifest_path()).arg(cairn().get_program()).output().unwrap())
-        .unwrap();
+    run("browse.py", &cluster, &[env!("CARGO_BIN_EXE_cairn")]);
     assert_eq!(s3.get("uploaded.png").unwrap().unwrap()[1..4], *b"PNG");
 }

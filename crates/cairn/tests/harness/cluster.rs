@@ -117,8 +117,16 @@ impl Cluster {
         fs::write(self.folder().join("hosts"), hosts).unwrap();
     }
 
-    /// Runs `cairn setup` on the file `hosts` in the folder.
-    pub fn run_setup(&mut self, etcd: &EtcdCluster, options: &[&str]) {
+    /// Runs `cairn setup` on the file `hosts` in the folder. Gives all that it printed.
+    pub fn run_setup(&mut self, etcd: &EtcdCluster, options: &[&str]) -> String {
+        let output = self.setup_command(etcd, options).output().unwrap();
+        let warnings = String::from_utf8(output.stderr.clone()).unwrap();
+        let printed = warnings + &succeeded(output).unwrap();
+        self.manifest = Manifest::load(&self.manifest_path()).unwrap();
+        printed
+    }
+
+    pub fn setup_command(&self, etcd: &EtcdCluster, options: &[&str]) -> Command {
         let mut command = cairn();
         command.arg("setup").arg(self.folder().join("hosts")).arg("--out").arg(self.folder());
         command.args(options);
@@ -135,8 +143,7 @@ impl Cluster {
         {
             command.args(["--set", &setting]);
         }
-        succeeded(command.output().unwrap()).unwrap();
-        self.manifest = Manifest::load(&self.manifest_path()).unwrap();
+        command
     }
 
     /// The folder that holds `cluster.json`.

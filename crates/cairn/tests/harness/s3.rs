@@ -32,6 +32,12 @@ impl S3 {
         Self { credentials: Credentials::new(id, secret), ..self }
     }
 
+    pub fn create_public_bucket(&self) -> Result<(), String> {
+        let acl = ("x-amz-acl", "public-read");
+        let url = signed(self.bucket.create_bucket(&self.credentials), &[acl]);
+        body(self.agent.put(url).header(acl.0, acl.1).send_empty()).map(drop)
+    }
+
     pub fn create_bucket(&self) -> Result<(), String> {
         let url = self.bucket.create_bucket(&self.credentials).sign(SIGNED_FOR);
         body(self.agent.put(url.as_str()).send_empty()).map(drop)

@@ -3,9 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use cairn::READY_PATH;
+use cairn::{AdminClient, READY_PATH};
 
-use crate::harness::{Cluster, EtcdCluster, cairn, succeeded};
+use crate::harness::{Cluster, EtcdCluster, cairn, eventually, succeeded};
 
 fn replace_in(file: &Path, old: &str, new: &str) {
     fs::write(file, fs::read_to_string(file).unwrap().replace(old, new)).unwrap();
@@ -59,4 +59,28 @@ fn setup_keeps_the_authority_and_the_certificate_of_a_node_that_listens_on_every
 
     cluster.spawn(0, &["--format"]);
     cluster.wait_for_complaint(0, READY_PATH, "`cluster.first_nodes`");
+}
+
+#[test]
+fn a_running_node_takes_up_a_new_certificate_and_keeps_the_old_one_until_that_is_whole() {
+    let cluster = Cluster::dev(&["--tls"]);
+    let new = rcgen::generate_simple_self_signed(["127.0.0.11".into()]).unwrap();
+    let (folder, trusted) = (cluster.folder().join("n1"), cluster.folder().join("new.pem"));
+    fs::write(&trusted, new.cert.pem()).unwrap();
+    let ask_with_new_trust = || {
+        let client = AdminClient::new(&cluster.manifest.nodes[0].admin, "", Some(&trusted));
+        client.text(READY_PATH).map_err(|error| format!("{error:#}"))
+    };
+
+    fs::write(folder.join("tls.pem"), new.cert.pem()).unwrap();
+    eventually("a warning", || {
+        let log = fs::read_to_string(folder.join("log")).unwrap();
+        if log.contains("the old certificate stays in use") { Ok(()) } else { Err(log) }
+    });
+    cluster.wait_until_ready(0);
+    ask_with_new_trust().unwrap_err();
+
+    fs::write(folder.join("tls.key"), new.signing_key.serialize_pem()).unwrap();
+    eventually("the new certificate", ask_with_new_trust);
+    cluster.admin_text(0, READY_PATH).unwrap_err();
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
 
 mod admin;
+mod balancers;
 mod certificates;
 mod check_disk;
 mod configuration;
@@ -22,6 +23,7 @@ mod never_restored;
 mod recovery;
 mod runbook;
 mod secrets;
+mod setup;
 mod signals;
 mod two_histories;
 mod upgrades;

@@ -1,67 +1,130 @@
-// The bucket browser.
+// The bucket browser. Its place is in the address, so a reload and the back button keep it.
 
-import { bytes, call, element, find } from "/common.js";
+import { bytes, call, command, element, find } from "/common.js";
+import { action, ask, field, paragraph } from "/dialog.js";
+import { upload } from "/uploads.js";
 
 /** Not SVG, which can hold script. The server never calls anything by its claimed type either. */
 const PICTURE = /\.(png|jpe?g|gif|webp|avif|bmp)$/i;
 const PREVIEW_BYTES = 16 << 20;
 
-let bucketNames = () => [];
+let cluster = { buckets: [], public_buckets: [] };
 /** The folder on show. A listing that comes back after it has changed is dropped. */
 let here = {};
 
-export function showBuckets(names) {
-  bucketNames = names;
-  go(here.bucket, here.prefix);
-}
-
-const link = (onclick, ...children) =>
-  element("a", { href: "#buckets", onclick: (event) => (event.preventDefault(), onclick()) }, ...children);
+const address = (place) => `#buckets?${new URLSearchParams(place)}`;
+const link = (place, ...children) => element("a", { href: address(place) }, ...children);
 const face = (word) => element("div", { className: "face" }, word);
 const tell = (text) => (find("#notice").textContent = text);
+const mark = (bucket) => (cluster.public_buckets.includes(bucket) ? element("span", { className: "warn" }, " public") : "");
 
-function go(bucket, prefix = "") {
-  here = { bucket, prefix };
-  const crumbs = [link(() => go(), "Buckets")];
+export function knowBuckets({ buckets, public_buckets }) {
+  const isNews = JSON.stringify(cluster) !== JSON.stringify({ buckets, public_buckets });
+  cluster = { buckets, public_buckets };
+  if (isNews && !here.bucket) showBuckets();
+}
+
+export function showBuckets() {
+  const { bucket, prefix = "", search = "" } = Object.fromEntries(new URLSearchParams(location.hash.split("?")[1]));
+  here = { bucket, prefix, search };
+  const crumbs = [link({}, "Buckets")];
   if (bucket) {
-    crumbs.push(" / ", link(() => go(bucket), bucket));
+    crumbs.push(" / ", link({ bucket }, bucket), mark(bucket));
     const folders = prefix.split("/").slice(0, -1);
-    folders.forEach((name, nth) => crumbs.push(" / ", link(() => go(bucket, `${folders.slice(0, nth + 1).join("/")}/`), name)));
+    folders.forEach((name, nth) => crumbs.push(" / ", link({ bucket, prefix: `${folders.slice(0, nth + 1).join("/")}/` }, name)));
   }
   find("#crumbs").replaceChildren(...crumbs);
-  find("#upload").hidden = !bucket;
+  find("#upload").hidden = find("#search").hidden = !bucket;
+  find("#new-bucket").hidden = Boolean(bucket);
+  find("#search input").value = search;
   find("#more").hidden = true;
-  const names = bucket ? [] : bucketNames();
-  find("#entries").replaceChildren(...names.map((name) => link(() => go(name), face("bucket"), name)));
+  const names = bucket ? [] : cluster.buckets;
+  find("#entries").replaceChildren(...names.map((name) => link({ bucket: name }, face("bucket"), name, mark(name))));
   tell(bucket || names.length ? "" : "There are no buckets yet.");
   if (bucket) list(here);
 }
 
 async function list(folder, after) {
-  const page = await call("/v1/objects", { ...folder, ...(after && { after }) }).catch((error) => void tell(error.message));
+  const { bucket, prefix, search } = folder;
+  find("#more").hidden = true;
+  const query = { bucket, prefix: prefix + search, ...(after && { after }) };
+  const page = await call("/v1/objects", query).catch((error) => void tell(error.message));
   if (!page || folder !== here) return;
-  const short = (key) => key.slice(folder.prefix.length);
-  const folders = page.folders.map((prefix) => link(() => go(folder.bucket, prefix), face("folder"), short(prefix)));
-  const objects = page.objects.map(({ key, size_bytes, modified_ms, link: href }) => {
-    const pictured = PICTURE.test(key) && size_bytes <= PREVIEW_BYTES;
-    const front = pictured ? element("img", { className: "face", loading: "lazy", alt: "", src: href }) : face("file");
-    const facts = element("p", { className: "quiet" }, `${bytes(size_bytes)}, ${new Date(modified_ms).toLocaleDateString()}`);
-    return element("a", { href, title: "Download" }, front, short(key), facts);
-  });
-  find("#entries").append(...folders, ...objects);
+  const short = (key) => key.slice(prefix.length);
+  const folders = page.folders.map((inner) => link({ bucket, prefix: inner }, face("folder"), short(inner)));
+  find("#entries").append(...folders, ...page.objects.map((object) => card(bucket, object, short(object.key), page.versioning)));
   Object.assign(find("#more"), { hidden: !page.next, onclick: () => list(folder, page.next) });
+  if (!find("#entries").hasChildNodes()) find("#entries").append(search ? "No name begins so." : "There is nothing here.");
 }
 
-find("#upload input").addEventListener("change", async ({ target }) => {
-  const { bucket, prefix } = here;
-  try {
-    for (const file of [...target.files]) {
-      tell(`Uploading ${file.name}…`);
-      await call("/v1/object", { bucket, key: prefix + file.name }, { method: "PUT", body: file });
-    }
-    go(bucket, prefix);
-  } catch (error) {
-    tell(`The upload failed: ${error.message}`);
+/** A signed link runs out, so each use gets a new one. */
+const freshLink = (name) => call("/v1/link", name);
+
+const download = (name, complain) => (event) => {
+  event.preventDefault();
+  freshLink(name).then(
+    (href) => element("a", { href, download: "" }).click(),
+    (error) => complain(`${name.key}: ${error.message}`),
+  );
+};
+
+function card(bucket, { key, size_bytes, modified_ms, link: href }, label, versioning) {
+  const name = { bucket, key };
+  let front = face("file");
+  if (PICTURE.test(key) && size_bytes <= PREVIEW_BYTES) {
+    front = element("img", { className: "face", loading: "lazy", alt: "", src: href });
+    const retry = () => freshLink(name).then((src) => (front.src = src), () => front.replaceWith(face("file")));
+    front.addEventListener("error", retry, { once: true });
   }
+  const facts = element("p", { className: "quiet" }, `${bytes(size_bytes)}, ${new Date(modified_ms).toLocaleDateString()}`);
+  return element(
+    "div",
+    {},
+    element("a", { href, title: "Download", onclick: download(name, tell) }, front, label, facts),
+    action("Delete", () => remove(name, versioning)),
+    versioning === "off" ? "" : action("Versions", () => showVersions(name)),
+  );
+}
+
+async function remove(name, versioning) {
+  const outcome = versioning === "enabled" ? "Its versions are kept." : "This cannot be undone.";
+  const act = () => call("/v1/object", name, { method: "DELETE" });
+  if (await ask([paragraph(`Delete ${name.key}? ${outcome}`)], ["Delete"], act)) showBuckets();
+}
+
+function showVersions(name) {
+  const [rows, notice, more] = [element("table", {}), paragraph(), action("Older")];
+  const complain = (text) => (notice.textContent = text);
+  const row = ({ version, size_bytes, modified_ms, is_marker, is_latest }) => {
+    const contents = is_marker ? "deleted" : action(`Download ${bytes(size_bytes)}`, download({ ...name, version }, complain));
+    const cells = [new Date(modified_ms).toLocaleString(), contents, is_latest ? "current" : ""];
+    return element("tr", { title: version }, ...cells.map((cell) => element("td", {}, cell)));
+  };
+  const load = async (query) => {
+    more.hidden = true;
+    const page = await call("/v1/versions", query).catch((error) => void complain(error.message));
+    rows.append(...(page?.versions ?? []).map(row));
+    Object.assign(more, { hidden: !page?.next, onclick: () => load({ ...name, version: page.next }) });
+  };
+  load(name);
+  ask([element("h2", {}, `Versions of ${name.key}`), rows, more, notice], []);
+}
+
+find("#search").addEventListener("submit", (event) => {
+  event.preventDefault();
+  location.hash = address({ ...here, search: find("#search input").value });
+});
+
+find("#new-bucket").addEventListener("click", async () => {
+  const name = element("input", { required: true });
+  const act = () => command("create-bucket", { name: name.value });
+  if (await ask([field("Name", name)], ["Create"], act)) location.hash = address({ bucket: name.value });
+});
+
+find("#upload input").addEventListener("change", async ({ target }) => {
+  const files = [...target.files];
   target.value = "";
+  const outcome = await upload(files, here, tell);
+  showBuckets();
+  tell(outcome);
 });

@@ -8,15 +8,21 @@ export function element(tag, properties, ...children) {
   return made;
 }
 
-export class Unauthorized extends Error {}
+/** A header cannot hold every character. No token has such a one, so it is sent as a wrong token. */
+export const authorization = () => `Bearer ${/^[!-~]+$/.test(sessionStorage.token ?? "") ? sessionStorage.token : ""}`;
 
+/** An error has the answer's `status`, if there was an answer. */
 export async function call(path, query = {}, options = {}) {
-  const headers = { authorization: `Bearer ${sessionStorage.token ?? ""}` };
+  const headers = { authorization: authorization(), ...options.headers };
   const response = await fetch(`${path}?${new URLSearchParams(query)}`, { ...options, headers });
   const text = await response.text();
-  if (response.status === 401) throw new Unauthorized();
-  if (!response.ok) throw new Error(text.trim());
+  if (!response.ok) throw Object.assign(new Error(text.trim()), { status: response.status });
   return text && JSON.parse(text);
+}
+
+export function command(name, fields) {
+  const body = JSON.stringify({ command: name, ...fields });
+  return call("/v1/commands", {}, { method: "POST", headers: { "content-type": "application/json" }, body });
 }
 
 export function bytes(count) {

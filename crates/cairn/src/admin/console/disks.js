@@ -1,6 +1,7 @@
 // The nodes, and a picture of each disk's extents.
 
-import { bytes, call, colour, easel, element, find, sum } from "/common.js";
+import { bytes, call, colour, command, easel, element, find, sum } from "/common.js";
+import { action, ask, paragraph } from "/dialog.js";
 
 /** In a larger cluster, a node's disks are shown when it is clicked or in trouble. */
 const OPEN_NODES = 12;
@@ -28,11 +29,12 @@ async function card(node, nth) {
     const canvas = element("canvas", { hidden: !serves });
     if (serves) pictures.push([canvas, extents[disk.path] ?? []]);
     const state = element("span", { className: MOODS[disk.state] ?? "bad" }, disk.state.replace("-", " "));
-    const name = element("span", { title: disk.path }, disk.path.split("/").pop(), " ", state);
+    const number = disk.id === null ? "" : `disk ${disk.id}: `;
+    const name = element("span", { title: disk.path }, number, disk.path.split("/").pop(), " ", state);
     const fill = serves ? `${bytes(disk.used_bytes)} of ${bytes(disk.capacity_bytes)}, ` : "";
     const facts = element("span", { className: "quiet" }, `${fill}${disk.partitions} partitions`);
     const problem = element("p", { className: "quiet" }, disk.problem ?? "");
-    return element("div", {}, element("p", { className: "bar" }, name, facts), canvas, problem);
+    return element("div", {}, element("p", { className: "bar" }, name, facts), canvas, problem, drainButton(node, [disk], disk.id));
   });
 
   const used = bytes(sum(node.disks.map((disk) => disk.used_bytes)));
@@ -41,10 +43,22 @@ async function card(node, nth) {
     { onclick: () => clicked.set(node.name, !open) },
     element("strong", {}, node.name),
     element("span", { className: "bad" }, node.answers ? "" : " does not answer"),
-    element("span", { className: "quiet" }, ` ${[node.zone, node.address, used].filter(Boolean).join(" · ")}`),
+    element("span", { className: "warn" }, node.maintenance_until ? " in maintenance" : ""),
+    element("span", { className: "quiet" }, ` ${[node.zone, node.address, used].filter(Boolean).join(" · ")} `),
+    drainButton(node, node.disks),
   );
   const details = element("details", { className: "card", open }, summary, element("div", { className: "disks" }, ...disks));
   return { details, pictures };
+}
+
+/** For one of a node's disks, or with no `number` for all. */
+function drainButton(node, disks, number) {
+  const has = (...states) => disks.some((disk) => states.includes(disk.state));
+  const target = { node: node.name, disk: number?.toString() };
+  const what = number === undefined ? `the disks of ${node.name}` : `disk ${number} on ${node.name}`;
+  const offer = (label, name, question) => action(label, () => ask([paragraph(question)], [label], () => command(name, target)));
+  if (has("up", "catching-up")) return offer("Drain", "drain", `Move everything off ${what}? Three copies are kept all the while.`);
+  return has("draining", "drained") ? offer("Undrain", "undrain", `Let ${what} fill again?`) : "";
 }
 
 /** Each cell is a few extents, filled from the bottom. */

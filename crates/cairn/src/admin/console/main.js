@@ -1,16 +1,22 @@
 // Signing in, the verdict, and the loop that keeps the page fresh.
 
-import { showBuckets } from "/buckets.js";
-import { Unauthorized, bytes, call, duration, element, find, sum } from "/common.js";
+import { knowBuckets, showBuckets } from "/buckets.js";
+import { bytes, call, duration, element, find } from "/common.js";
 import { showNodes } from "/disks.js";
+import { showKeys } from "/keys.js";
 import { showTraffic } from "/plots.js";
 
 const REFRESH_MS = 2000;
+/** A node that takes longer than this to say whether it is ready is taken to hang. */
+const SILENCE_MS = 4000;
+/** The status waits for other nodes, which may hang. */
+const STATUS_MS = 30000;
+const MOST_LINKS = 12;
 const MOST_TROUBLES = 6;
 /** A verifier that has said nothing for this long has stopped. */
 const VERIFY_SILENCE_S = 15;
 
-let buckets = [];
+let nodes = [];
 /** The most partitions that were to move, and when that was. */
 let rebuild = null;
 
@@ -18,8 +24,18 @@ function verdict(mood, headline, reasons = []) {
   const shown = reasons.slice(0, MOST_TROUBLES);
   if (reasons.length > shown.length) shown.push(`and ${reasons.length - shown.length} more`);
   find("#verdict").className = mood;
+  find("main").className = "";
   find("#verdict strong").textContent = headline;
   find("#verdict ul").replaceChildren(...shown.map((reason) => element("li", {}, reason)));
+}
+
+/** What the page shows is out of date, so it points to the other nodes' consoles. */
+function showSilence(why) {
+  const others = nodes.filter(({ console: url }) => /^https?:/.test(url) && url !== location.origin).slice(0, MOST_LINKS);
+  const links = others.map((node) => element("a", { href: node.console }, node.name));
+  const advice = links.length ? [element("span", {}, "Try another node: ", ...links)] : [];
+  verdict("warn", "This node does not answer, so nothing is known.", [why, ...advice]);
+  find("main").className = "stale";
 }
 
 function showStatus(status, verification) {
@@ -27,14 +43,16 @@ function showStatus(status, verification) {
     verdict("bad", "cairn verify has seen a wrong answer.", [verification.first_violation]);
   } else if (status.doubted > 0) {
     verdict("bad", "Some data has lost two of its three copies, and needs an operator.", [...status.troubles, ...status.warnings]);
+  } else if (status.outages.length > 0) {
+    verdict("bad", "Some requests fail.", [...status.outages, ...status.troubles]);
   } else if (status.troubles.length > 0) {
-    verdict("warn", "Not whole: some data may have fewer than three good copies.", status.troubles);
+    verdict("warn", "Not whole: some data may have fewer than three good copies.", [...status.troubles, ...status.warnings]);
   } else {
-    verdict("good", "Your data is safe: everything has three good copies.", status.warnings);
+    verdict(status.warnings.length ? "warn" : "good", "Your data is safe: everything has three good copies.", status.warnings);
   }
 
   const disks = status.nodes.flatMap((node) => node.disks);
-  const [used, capacity] = ["used_bytes", "capacity_bytes"].map((field) => sum(disks.map((disk) => disk[field])));
+  const { used_bytes: used, capacity_bytes: capacity } = status.room;
   find("#stored").textContent = `${bytes(used)} of ${bytes(capacity)}, all copies`;
   find("#stored-bar").value = used / (capacity || 1);
 
@@ -69,33 +87,41 @@ function signedIn(yes) {
 }
 
 function route() {
-  const page = location.hash === "#buckets" ? "#buckets" : "#cluster";
+  const page = /^#(buckets|keys)\b/.exec(location.hash)?.[0] ?? "#cluster";
   for (const link of document.querySelectorAll("nav a")) {
     link.toggleAttribute("aria-current", link.hash === page);
     find(link.hash).hidden = link.hash !== page;
   }
-  if (page === "#buckets") showBuckets(() => buckets);
+  if (page === "#buckets") showBuckets();
 }
 
 async function refresh() {
   try {
-    const [status, vitals] = await Promise.all([call("/v1/status"), call("/v1/vitals")]);
+    const signal = AbortSignal.timeout(STATUS_MS);
+    const [status, vitals] = await Promise.all(["/v1/status", "/v1/vitals"].map((path) => call(path, {}, { signal })));
     const first = find("main").hidden;
-    buckets = status.buckets;
+    nodes = status.nodes;
+    knowBuckets(status);
+    showKeys(status);
     signedIn(true);
     if (first) route();
     showStatus(status, showVerification(vitals));
     showTraffic(vitals);
     await showNodes(status.nodes);
   } catch (error) {
-    signedIn(!(error instanceof Unauthorized));
-    if (error instanceof Unauthorized) {
-      if (sessionStorage.token) find("#login-hint").textContent = "That is not this cluster's admin token.";
+    signedIn(error.status !== 401);
+    if (error.status === 401) {
+      if (sessionStorage.token) find("#login-hint").textContent = "Wrong token: that is not this cluster's admin token.";
       return;
     }
-    verdict("", "This node does not answer, so nothing is known.", [error.message]);
+    showSilence(error.message);
   }
   setTimeout(refresh, REFRESH_MS);
+}
+
+async function listen() {
+  await fetch("/health/ready", { signal: AbortSignal.timeout(SILENCE_MS) }).catch(() => showSilence("It is down, hangs, or is out of reach."));
+  setTimeout(listen, REFRESH_MS);
 }
 
 find("#login").addEventListener("submit", (event) => {
@@ -106,3 +132,4 @@ find("#login").addEventListener("submit", (event) => {
 });
 addEventListener("hashchange", route);
 refresh();
+listen();

@@ -7,13 +7,16 @@ use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 7] = [
+const FILES: [(&str, &str, &str); 10] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("console.css")),
     ("/main.js", SCRIPT, include_str!("main.js")),
     ("/common.js", SCRIPT, include_str!("common.js")),
     ("/disks.js", SCRIPT, include_str!("disks.js")),
     ("/plots.js", SCRIPT, include_str!("plots.js")),
+    ("/dialog.js", SCRIPT, include_str!("dialog.js")),
+    ("/keys.js", SCRIPT, include_str!("keys.js")),
+    ("/uploads.js", SCRIPT, include_str!("uploads.js")),
     ("/buckets.js", SCRIPT, include_str!("buckets.js")),
 ];
 

@@ -1,0 +1,34 @@
+// The access keys.
+
+import { command, element, find } from "/common.js";
+import { ask, field, paragraph } from "/dialog.js";
+
+let buckets = [];
+
+export function showKeys(status) {
+  buckets = status.buckets;
+  const rows = status.keys.map(({ id, name, creates_buckets, rights }) => {
+    const may = Object.entries(rights).map(([bucket, right]) => `${right} on ${bucket}`);
+    if (creates_buckets) may.push("creates buckets");
+    return element("tr", {}, ...[name, id, may.join(", ") || "none"].map((text) => element("td", {}, text)));
+  });
+  const [shown, fresh] = [find("#keys tbody"), element("tbody", {}, ...rows)];
+  // Replacing it would undo a selection that is about to be copied.
+  if (!shown.isEqualNode(fresh)) shown.replaceWith(fresh);
+}
+
+const select = (options) => element("select", {}, ...options.map(([value, text]) => element("option", { value }, text ?? value)));
+
+find("#new-key").addEventListener("click", async () => {
+  const name = element("input", { required: true });
+  const bucket = select([["", "no bucket yet"], ...buckets.map((it) => [it]), ["*", "every bucket"]]);
+  const right = select([["read"], ["write"], ["owner"]]);
+  let key;
+  await ask([field("Name", name), field("Right", right), field("On", bucket)], ["Create"], async () => {
+    key ??= (await command("create-key", { name: name.value })).key;
+    if (bucket.value) await command("grant", { id: key.id, right: right.value, bucket: bucket.value });
+  });
+  if (!key) return;
+  const shown = (value) => element("input", { value, readOnly: true, size: 44 });
+  await ask([paragraph("The secret is not shown again."), field("Id", shown(key.id)), field("Secret", shown(key.secret))], []);
+});

@@ -1,0 +1,68 @@
+//! Links that are good for one object, for a while.
+//!
+//! A browser cannot add the token to an image or a download, and a cookie would also go to the S3
+//! port.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use aws_lc_rs::hmac;
+use cairn_map::Bucket;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Deserialize, Serialize};
+
+const TICKET_LIFE_S: u64 = 600;
+
+#[derive(Clone)]
+pub struct Tickets(hmac::Key);
+
+#[derive(Serialize, Deserialize)]
+pub struct Ticket {
+    pub bucket: String,
+    /// The name may pass to another owner.
+    pub bucket_id: u64,
+    pub key: String,
+    pub version: Option<String>,
+    expires: u64,
+    #[serde(skip_serializing)]
+    signature: String,
+}
+
+impl Ticket {
+    fn signed(&self) -> Vec<u8> {
+        serde_json::to_vec(&("download", self)).expect("plain data always encodes")
+    }
+}
+
+impl Tickets {
+    pub fn new(token: &str) -> Self {
+        Self(hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes()))
+    }
+
+    pub fn link(&self, bucket: &Bucket, address: cairn_cluster::Address) -> String {
+        let ticket = Ticket {
+            bucket: bucket.name.clone(),
+            bucket_id: bucket.id.0,
+            key: address.name.into(),
+            version: address.version_id.map(|id| id.to_string()),
+            expires: now_s() + TICKET_LIFE_S,
+            signature: String::new(),
+        };
+        let signature = hex::encode(hmac::sign(&self.0, &ticket.signed()));
+        let Ticket { bucket, bucket_id, key, version, expires, .. } = &ticket;
+        let encode = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
+        let version = String::from_iter(version.iter().map(|id| format!("&version={}", encode(id))));
+        format!(
+            "/download?bucket={bucket}&bucket_id={bucket_id}&key={}{version}&expires={expires}&signature={signature}",
+            encode(key)
+        )
+    }
+
+    pub fn admits(&self, ticket: &Ticket) -> bool {
+        let signature = hex::decode(&ticket.signature).unwrap_or_default();
+        hmac::verify(&self.0, &ticket.signed(), &signature).is_ok() && now_s() < ticket.expires
+    }
+}
+
+fn now_s() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_secs())
+}

@@ -1,0 +1,27 @@
+//! A folder for each machine, with only the files that its node needs.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+
+use crate::config::Config;
+use crate::{secrets, system};
+
+/// Copies to `bundle` the node's `file`, and whatever it names in that file's folder.
+pub fn write(bundle: &Path, file: &Path, config: &Config) -> Result<()> {
+    let shared = file.parent().context("a file has a folder")?;
+    for source in config.files().chain([file]).filter(|it| it.exists()) {
+        // One that lies elsewhere is the operator's to copy.
+        let Some(name) = name_in(shared, source) else { continue };
+        let copy = bundle.join(name);
+        system::make_private_folder(copy.parent().context("a file has a folder")?)?;
+        let bytes = fs::read(source).with_context(|| format!("cannot read {}", source.display()))?;
+        secrets::write_private(&copy, bytes)?;
+    }
+    Ok(())
+}
+
+fn name_in<'a>(folder: &Path, path: &'a Path) -> Option<&'a Path> {
+    path.strip_prefix(folder).ok().filter(|name| name.iter().all(|part| part != ".."))
+}

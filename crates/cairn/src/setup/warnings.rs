@@ -1,0 +1,36 @@
+//! What works, but is less safe than the operator may think.
+
+use std::collections::BTreeSet;
+
+use cairn_map::REPLICAS;
+
+use crate::config::Config;
+
+/// For a cluster of these nodes.
+pub fn of(nodes: &[Config]) -> impl Iterator<Item = String> {
+    [plain_etcd(nodes), zones(nodes)].into_iter().flatten()
+}
+
+fn plain_etcd(nodes: &[Config]) -> Option<String> {
+    let secured = nodes.iter().filter(|node| node.tls.is_some());
+    let url = secured.flat_map(|node| &node.registry.etcd).find(|it| !it.starts_with("https:"))?;
+    Some(format!(
+        "clients use TLS, but etcd at {url} does not. It holds the secret of every access key, so \
+         whoever can reach it or watch its traffic can do anything. Give etcd certificates, and name \
+         them in `registry.authority_file`, `registry.certificate_file` and `registry.key_file`"
+    ))
+}
+
+fn zones(nodes: &[Config]) -> Option<String> {
+    let named = BTreeSet::from_iter(nodes.iter().map(|it| &it.zone).filter(|it| !it.is_empty()));
+    let fault = match nodes.iter().find(|node| node.zone.is_empty()) {
+        Some(_) if named.is_empty() => "no node has a zone".into(),
+        Some(node) => format!("{} has no zone", node.name),
+        None if named.len() < REPLICAS => format!("there are fewer than {REPLICAS} zones"),
+        None => return None,
+    };
+    Some(format!(
+        "{fault}, so one rack may get several copies of an object. If there are {REPLICAS} or more \
+         racks, name each host's after its address"
+    ))
+}

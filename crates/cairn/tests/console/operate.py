@@ -1,0 +1,205 @@
+"""Runs a cluster from the console. Arguments: cluster.json, and the steps to take."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import sys
+from pathlib import Path
+
+from playwright.sync_api import expect, sync_playwright
+
+manifest = json.loads(Path(sys.argv[1]).read_text())
+origin = manifest["nodes"][0]["admin"]
+headers = {"authorization": f"Bearer {manifest['admin_token']}"}
+expect.set_options(timeout=120_000)
+
+
+def signal_node(nth, which):
+    os.kill(int(Path(manifest["nodes"][nth]["pid_file"]).read_text()), which)
+
+
+def put(page, bucket, key, data, **more):
+    return page.request.put(f"{origin}/v1/object", params={"bucket": bucket, "key": key}, headers=headers | more, data=data)
+
+
+def status(page):
+    return page.request.get(f"{origin}/v1/status", headers=headers).json()
+
+
+def choose(page, choice):
+    page.locator("dialog").get_by_role("button", name=choice, exact=True).click()
+
+
+def upload(page, **files):
+    page.set_input_files("#upload input", [{"name": name, "mimeType": "text/plain", "buffer": data} for name, data in files.items()])
+
+
+def downloaded(page, locator):
+    with page.expect_download() as download:
+        locator.click()
+    return Path(download.value.path()).read_bytes()
+
+
+def card(page, name):
+    return page.locator("#entries > div", has_text=name)
+
+
+def sign_in(page):
+    page.goto(origin)
+    page.fill("#token", f"\u201c{manifest['admin_token']}\u201d")
+    page.click("#login button")
+    expect(page.locator("#login-hint")).to_contain_text("Wrong token")
+    page.reload()
+    page.fill("#token", manifest["admin_token"])
+    page.click("#login button")
+    expect(page.locator("#verdict")).to_contain_text("Your data is safe")
+
+
+def make_a_bucket_and_a_key(page):
+    page.click("nav >> text=Buckets")
+    expect(page.locator("#entries a", has_text="open")).to_contain_text("public")
+    expect(page.locator("#entries a", has_text="kept")).not_to_contain_text("public")
+    page.click("#new-bucket")
+    page.fill("dialog input", "Not Valid")
+    choose(page, "Create")
+    expect(page.locator("dialog [role=alert]")).to_contain_text("lower-case")
+    page.fill("dialog input", "letters")
+    choose(page, "Create")
+    expect(page.locator("#crumbs")).to_contain_text("letters")
+    page.click("nav >> text=Buckets")
+    expect(page.locator("#entries")).to_contain_text("letters")
+
+    page.click("nav >> text=Keys")
+    page.click("#new-key")
+    page.fill("dialog input", "<b>post</b>")
+    page.locator("dialog select").first.select_option("write")
+    page.locator("dialog select").last.select_option("letters")
+    choose(page, "Create")
+    expect(page.get_by_label("Secret")).to_have_value(re.compile(r"^\w{40}$"))
+    key_id = page.get_by_label("Id", exact=True).input_value()
+    choose(page, "Close")
+    expect(page.locator("#keys tr", has_text=key_id).locator("td")).to_have_text(["<b>post</b>", key_id, "write on letters"])
+
+
+def upload_over_a_name(page):
+    page.goto(f"{origin}/#buckets?bucket=letters")
+    upload(page, one=b"first")
+    expect(page.locator("#notice")).to_have_text("Uploaded 1 of 1.")
+    expect(page.locator("#upload-bar")).to_have_js_property("value", 1)
+    too_long = "x" * 1100
+    upload(page, **{"one": b"second", too_long: b"", "other": b"new"})
+    expect(page.locator("dialog")).to_contain_text("one exists")
+    choose(page, "Skip")
+    expect(page.locator("#notice")).to_contain_text(f"Uploaded 1 of 3. {too_long} failed: the key is longer")
+    assert downloaded(page, card(page, "one").locator("a")) == b"first"
+    upload(page, one=b"third")
+    choose(page, "Replace")
+    expect(page.locator("#notice")).to_have_text("Uploaded 1 of 1.")
+    # What the page sends for a name that was free when it looked.
+    assert put(page, "letters", "one", b"late", **{"if-none-match": "*"}).status == 412
+    assert downloaded(page, card(page, "one").locator("a")) == b"third"
+
+
+def search_reload_and_delete(page):
+    for key in ["2027 #?/april", "2027 #?/august", "2027 #?/may"]:
+        assert put(page, "letters", key, key.encode()).ok
+    page.reload()
+    page.click("#entries >> text=2027")
+    page.fill("#search input", "a")
+    page.press("#search input", "Enter")
+    expect(page.locator("#entries > div")).to_have_count(2)
+
+    # As after ten minutes, the links that come with the listing are refused.
+    page.route("**/v1/objects?*", lambda route: route.fulfill(body=re.sub(r"expires=\d+", "expires=1", route.fetch().text())))
+    page.reload()
+    expect(page.locator("#crumbs")).to_have_text("Buckets / letters / 2027 #?")
+    link = card(page, "august").locator("a")
+    assert page.request.get(origin + link.get_attribute("href")).status == 403
+    assert downloaded(page, link) == b"2027 #?/august"
+    page.unroute_all()
+
+    for choice, left in [("Cancel", 2), ("Delete", 1)]:
+        card(page, "april").get_by_text("Delete").click()
+        expect(page.locator("dialog")).to_contain_text("cannot be undone")
+        choose(page, choice)
+        expect(page.locator("dialog")).to_have_count(0)
+        page.reload()
+        expect(page.locator("#entries > div")).to_have_count(left)
+    for path in ["link", "versions"]:
+        assert page.request.get(f"{origin}/v1/{path}?bucket=letters&key=one").status == 401
+    assert page.request.delete(f"{origin}/v1/object?bucket=letters&key=one").status == 401
+
+
+def look_at_versions(page):
+    for nth in range(103):
+        assert put(page, "kept", "draft", f"{nth}".encode()).ok
+    assert put(page, "kept", "drafts", b"another object").ok
+    page.goto(f"{origin}/#buckets?bucket=kept")
+    card(page, "draft").first.get_by_text("Versions").click()
+    choose(page, "Older")
+    rows = page.locator("dialog tr")
+    expect(rows).to_have_count(103)
+    expect(rows.filter(has_text="current")).to_have_count(1)
+    assert [downloaded(page, row.locator("button")) for row in (rows.first, rows.last)] == [b"102", b"0"]
+    newest, oldest = (row.get_attribute("title") for row in (rows.first, rows.last))
+    link = page.request.get(f"{origin}/v1/link", params={"bucket": "kept", "key": "draft", "version": newest}, headers=headers).json()
+    assert page.request.get(origin + re.sub("version=[^&]*", f"version={oldest}", link)).status == 403
+    choose(page, "Close")
+
+
+def pause_the_node_of_the_page(page):
+    signal_node(0, signal.SIGSTOP)
+    expect(page.locator("#verdict")).to_contain_text("It is down, hangs, or is out of reach")
+    links = page.locator("#verdict a").evaluate_all("links => links.map((link) => link.origin)")
+    assert links == [node["admin"] for node in manifest["nodes"][1:]]
+    signal_node(0, signal.SIGCONT)
+    expect(page.locator("#verdict")).to_contain_text("Your data is safe")
+
+
+def kill_one_node_and_then_another(page):
+    signal_node(3, signal.SIGKILL)
+    disk = status(page)["nodes"][3]["disks"][0]["id"]
+    expect(page.locator("#verdict")).to_contain_text(f"disk {disk} does not answer")
+    expect(page.locator("#verdict")).to_have_class("warn")
+    expect(page.locator("details", has_text="n4")).to_contain_text(f"disk {disk}:")
+    signal_node(2, signal.SIGKILL)
+    expect(page.locator("#verdict")).to_contain_text("Some requests fail")
+    expect(page.locator("#verdict")).to_have_class("bad")
+
+
+def drain_a_node(page):
+    before = status(page)["room"]["capacity_bytes"]
+    page.locator("summary", has_text="n4").get_by_text("Drain").click()
+    choose(page, "Drain")
+    expect(page.locator("details", has_text="n4")).to_contain_text("drained")
+    assert status(page)["room"]["capacity_bytes"] == before * 3 // 4
+    page.locator("summary", has_text="n3").get_by_text("Drain").click()
+    choose(page, "Drain")
+    expect(page.locator("dialog [role=alert]")).not_to_be_empty()
+    choose(page, "Cancel")
+
+
+def fill_the_disks(page):
+    body, nth = os.urandom(1 << 20), 0
+    while (room := status(page)["room"])["used_bytes"] < 0.91 * room["capacity_bytes"]:
+        assert "are full" not in put(page, "open", f"{(nth := nth + 1)}", body).text()
+    expect(page.locator("#verdict")).to_contain_text("3 disks are nearly full")
+    expect(page.locator("#verdict")).to_have_class("warn")
+    while "are full" not in put(page, "open", f"{(nth := nth + 1)}", body).text():
+        assert nth < 1000
+    expect(page.locator("#verdict")).to_contain_text("are on full disks")
+    expect(page.locator("#verdict")).to_have_class("bad")
+
+
+with sync_playwright() as playwright:
+    page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
+    page.context.set_default_timeout(120_000)
+    surprises = []
+    page.on("pageerror", surprises.append)
+    for step in ["sign_in", *sys.argv[2:]]:
+        globals()[step](page)
+        if folder := os.environ.get("CAIRN_SCREENSHOTS"):
+            page.screenshot(path=f"{folder}/{step}.png")
+    assert not surprises, surprises
