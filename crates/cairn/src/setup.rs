@@ -171,13 +171,19 @@ pub async fn run(args: SetupArgs) -> Result<()> {
 
 fn say_what_is_next(out: &Path, is_new: bool, added: &[&str], revised: &[&str]) {
     let out = out.display();
-    let copy = format!("copy {out}/machines/NAME to its machine, with `cp -a`, `scp -rp` or `rsync -a`");
+    let copy =
+        format!("copy {out}/machines/NAME to its machine, with `cp -a`, `scp -rp` or `rsync -a`");
     match is_new {
         true => println!("The cluster is founded. The first access key is in {out}/cluster.json."),
-        false => println!("The cluster exists. Only --set changes the nodes that it has; other options are for new ones."),
+        false => println!(
+            "The cluster exists. Only --set changes the nodes that it has; other options are for new ones."
+        ),
     }
     if !revised.is_empty() {
-        println!("\nSettings have changed for {}. For each, one at a time,\n{copy}, and restart it.", revised.join(", "));
+        println!(
+            "\nSettings have changed for {}. For each, one at a time,\n{copy}, and restart it.",
+            revised.join(", ")
+        );
     } else if !is_new {
         println!("\nNo setting of those nodes has changed.");
     }

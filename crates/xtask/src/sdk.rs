@@ -39,7 +39,8 @@ fn node_modules(name: &str, packages: &str, locked: &str) -> Result<PathBuf> {
 
 fn with_node(program: impl AsRef<OsStr>) -> Result<Command> {
     let mut command = Command::new(program);
-    command.env("PATH", format!("{}:{}", Client::Node.programs()?.display(), debian::search_path()));
+    command
+        .env("PATH", format!("{}:{}", Client::Node.programs()?.display(), debian::search_path()));
     Ok(command)
 }
 

@@ -98,7 +98,10 @@ fn address<'a>(name: &'a str, version: Option<&str>) -> Answer<Address<'a>> {
 
 fn refused(error: Error) -> (StatusCode, String) {
     let status = match error {
-        Error::NoSuchBucket | Error::NoSuchKey | Error::NoSuchVersion | Error::DeleteMarker { .. } => StatusCode::NOT_FOUND,
+        Error::NoSuchBucket
+        | Error::NoSuchKey
+        | Error::NoSuchVersion
+        | Error::DeleteMarker { .. } => StatusCode::NOT_FOUND,
         Error::KeyTooLong | Error::InvalidVersionId => StatusCode::BAD_REQUEST,
         Error::ConditionFailed { .. } => {
             return (StatusCode::PRECONDITION_FAILED, "an object of that name exists\n".into());
@@ -129,7 +132,12 @@ async fn list(
         Versioning::Enabled => "enabled",
         Versioning::Suspended => "suspended",
     };
-    Ok(Json(Contents { versioning, folders: page.prefixes, objects: objects.collect(), next: page.next }))
+    Ok(Json(Contents {
+        versioning,
+        folders: page.prefixes,
+        objects: objects.collect(),
+        next: page.next,
+    }))
 }
 
 /// Newest first, from after the version that is named.

@@ -50,7 +50,8 @@ impl Tickets {
         let signature = hex::encode(hmac::sign(&self.0, &ticket.signed()));
         let Ticket { bucket, bucket_id, key, version, expires, .. } = &ticket;
         let encode = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
-        let version = String::from_iter(version.iter().map(|id| format!("&version={}", encode(id))));
+        let version =
+            String::from_iter(version.iter().map(|id| format!("&version={}", encode(id))));
         format!(
             "/download?bucket={bucket}&bucket_id={bucket_id}&key={}{version}&expires={expires}&signature={signature}",
             encode(key)

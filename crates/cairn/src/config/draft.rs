@@ -38,7 +38,10 @@ pub fn revise(file: &Path, settings: &[Setting]) -> Result<(Option<String>, Conf
         let mut item = document.as_item_mut();
         for key in name.split('.') {
             let table = item.or_insert(toml_edit::table()).as_table_like_mut();
-            item = table.with_context(|| format!("`{name}` is no setting"))?.entry(key).or_insert(Item::None);
+            item = table
+                .with_context(|| format!("`{name}` is no setting"))?
+                .entry(key)
+                .or_insert(Item::None);
         }
         let mut value: toml_edit::Value = value.to_string().parse()?;
         if let Some(old) = item.as_value() {

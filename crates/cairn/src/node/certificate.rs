@@ -33,7 +33,9 @@ pub fn acceptor(settings: &TlsSettings) -> Result<TlsAcceptor> {
         .with_cert_resolver(current.clone());
     config.alpn_protocols = vec![b"http/1.1".into()];
     let settings = settings.clone();
-    std::thread::Builder::new().name("certificate".into()).spawn(move || follow(&settings, &current))?;
+    std::thread::Builder::new()
+        .name("certificate".into())
+        .spawn(move || follow(&settings, &current))?;
     Ok(Arc::new(config).into())
 }
 

@@ -282,7 +282,6 @@ fn confirm(warning: &str) -> Result<()> {
     Ok(())
 }
 
-
 /// The scrub goes on if this is interrupted.
 fn follow_scrub(client: &AdminClient) -> Result<()> {
     let bar = ProgressBar::new(100)

@@ -24,13 +24,19 @@ impl Progress {
         std::thread::spawn(move || {
             std::thread::sleep(timeout);
             let left = left.lock().clone().unwrap_or("no node has answered".into());
-            eprintln!("error: gave up waiting after {timeout:?}; the cluster's work goes on:\n  {left}");
+            eprintln!(
+                "error: gave up waiting after {timeout:?}; the cluster's work goes on:\n  {left}"
+            );
             std::process::exit(1);
         });
     }
 }
 
-pub fn until_whole(client: &AdminClient, mut status: Status, progress: &Progress) -> Result<Status> {
+pub fn until_whole(
+    client: &AdminClient,
+    mut status: Status,
+    progress: &Progress,
+) -> Result<Status> {
     let style =
         ProgressStyle::with_template("{bar:30} {pos}/{len} partitions, {eta} left  {wide_msg}")?;
     let bar = ProgressBar::new(0).with_style(style);
@@ -42,7 +48,8 @@ pub fn until_whole(client: &AdminClient, mut status: Status, progress: &Progress
             bar.finish_and_clear();
             return Ok(status);
         }
-        let reasons = [format!("{left} partitions are to move")].into_iter().chain(status.troubles.clone());
+        let reasons =
+            [format!("{left} partitions are to move")].into_iter().chain(status.troubles.clone());
         *progress.0.lock() = Some(Vec::from_iter(reasons).join("\n  "));
         let length = bar.length().unwrap_or(0).max(bar.position() + left);
         bar.set_length(length);

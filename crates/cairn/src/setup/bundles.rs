@@ -16,7 +16,8 @@ pub fn write(bundle: &Path, file: &Path, config: &Config) -> Result<()> {
         let Some(name) = name_in(shared, source) else { continue };
         let copy = bundle.join(name);
         system::make_private_folder(copy.parent().context("a file has a folder")?)?;
-        let bytes = fs::read(source).with_context(|| format!("cannot read {}", source.display()))?;
+        let bytes =
+            fs::read(source).with_context(|| format!("cannot read {}", source.display()))?;
         secrets::write_private(&copy, bytes)?;
     }
     Ok(())

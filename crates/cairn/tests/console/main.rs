@@ -32,7 +32,12 @@ fn operate(steps: &[&str]) -> Cluster {
 
 #[test]
 fn buckets_keys_and_objects_are_managed_from_the_console() {
-    operate(&["make_a_bucket_and_a_key", "upload_over_a_name", "search_reload_and_delete", "look_at_versions"]);
+    operate(&[
+        "make_a_bucket_and_a_key",
+        "upload_over_a_name",
+        "search_reload_and_delete",
+        "look_at_versions",
+    ]);
 }
 
 #[test]

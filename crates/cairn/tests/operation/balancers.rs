@@ -8,7 +8,10 @@ use ureq::http::Method;
 use crate::harness::{Cluster, Ports, Process, S3, Signal, body, eventually};
 
 /// Runs the balancer that `start` makes of `example`, with this machine's addresses put in.
-fn serves_signed_requests_through_a_nodes_death(example: &str, start: impl Fn(&Cluster, String) -> Command) {
+fn serves_signed_requests_through_a_nodes_death(
+    example: &str,
+    start: impl Fn(&Cluster, String) -> Command,
+) {
     let (mut cluster, ports) = (Cluster::dev(&[]), Ports::claim());
     let front = format!("127.0.0.1:{}", ports.first);
     let admin_port = cluster.manifest.nodes[0].admin.rsplit(':').next().unwrap();

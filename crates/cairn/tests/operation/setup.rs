@@ -15,15 +15,19 @@ fn set_changes_the_files_of_a_cluster_that_exists_and_keeps_what_was_written_by_
     let mut cluster = Cluster::set_up(&etcd, 3);
     let file = cluster.config_path(1);
     let text = fs::read_to_string(&file).unwrap();
-    let edited = text.replace("[cluster]", "# Mine.\n[cluster]\nrebuild_after = '1h' # why\nseal_every = '7s'");
+    let edited = text
+        .replace("[cluster]", "# Mine.\n[cluster]\nrebuild_after = '1h' # why\nseal_every = '7s'");
     fs::write(&file, edited).unwrap();
 
-    let said = cluster.run_setup(&etcd, &["--set", "cluster.rebuild_after=30d", "--set", "s3.region=moon"]);
+    let said = cluster
+        .run_setup(&etcd, &["--set", "cluster.rebuild_after=30d", "--set", "s3.region=moon"]);
     assert!(said.contains("changed for n1, n2, n3") && !said.contains("founded"), "{said}");
     let copy = cluster.folder().join("machines/n2/n2.toml");
     let (text, shown) = (fs::read_to_string(&file).unwrap(), check_config(&copy).unwrap());
     assert!(text.contains("# Mine.") && text.contains("# why"), "{text}");
-    for line in ["cluster.rebuild_after = \"30d\"", "cluster.seal_every = \"7s\"", "s3.region = \"moon\""] {
+    for line in
+        ["cluster.rebuild_after = \"30d\"", "cluster.seal_every = \"7s\"", "s3.region = \"moon\""]
+    {
         assert!(shown.lines().any(|it| it == line), "{shown}");
     }
 
@@ -49,9 +53,11 @@ fn each_machine_gets_only_its_own_key_and_needs_nothing_else() {
     let machine = cluster.folder().join("elsewhere");
     fs::rename(cluster.folder().join("machines/n2"), &machine).unwrap();
     fs::remove_dir_all(cluster.folder().join("nodes")).unwrap();
-    let mut names = Vec::from_iter(fs::read_dir(&machine).unwrap().map(|it| it.unwrap().file_name()));
+    let mut names =
+        Vec::from_iter(fs::read_dir(&machine).unwrap().map(|it| it.unwrap().file_name()));
     names.sort();
-    let own = ["admin.token", "authority.pem", "cluster.secret", "n2.tls.key", "n2.tls.pem", "n2.toml"];
+    let own =
+        ["admin.token", "authority.pem", "cluster.secret", "n2.tls.key", "n2.tls.pem", "n2.toml"];
     assert_eq!(names, own);
     check_config(&machine.join("n2.toml")).unwrap();
 }
@@ -61,14 +67,21 @@ fn setup_warns_of_a_plain_etcd_behind_tls_and_of_missing_zones() {
     let warnings = |etcd: &EtcdCluster, zones: [&str; 3]| {
         let mut cluster = Cluster::set_up(etcd, 3);
         let hosts = (11..).zip(zones).map(|(host, zone)| format!("127.0.0.{host} {zone}\r\n"));
-        fs::write(cluster.folder().join("hosts"), "\u{feff}".to_owned() + &String::from_iter(hosts)).unwrap();
+        fs::write(
+            cluster.folder().join("hosts"),
+            "\u{feff}".to_owned() + &String::from_iter(hosts),
+        )
+        .unwrap();
         (0..3).for_each(|node| fs::remove_file(cluster.config_path(node)).unwrap());
         let said = cluster.run_setup(etcd, &["--tls"]);
         String::from_iter(said.lines().filter(|line| line.starts_with("Warning")))
     };
     let (plain, secured) = (EtcdCluster::start(), EtcdCluster::start_with_tls());
     let said = warnings(&plain, ["a", "", "c"]);
-    assert!(said.contains("secret of every access key") && said.contains("n2 has no zone"), "{said}");
+    assert!(
+        said.contains("secret of every access key") && said.contains("n2 has no zone"),
+        "{said}"
+    );
     assert_eq!(warnings(&secured, ["a", "b", "c"]), "");
 }
 
