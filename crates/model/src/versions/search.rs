@@ -53,6 +53,8 @@ struct Search<'a, R> {
     plan: &'a Plan<R>,
     /// The steps that must be taken while a version exists, and the tags that they need it to have.
     witnesses: BTreeMap<Version<R>, Vec<(usize, Option<Tags>)>>,
+    /// The versions that any step needs, even one that failed.
+    shown: BTreeSet<Version<R>>,
     /// The steps that can have each effect.
     authors: BTreeMap<Effect<R>, Vec<usize>>,
 }
@@ -82,7 +84,12 @@ pub(super) fn search<R: Rank>(plan: &Plan<R>) -> Verdict {
 
 impl<'a, R: Rank> Search<'a, R> {
     fn new(plan: &'a Plan<R>) -> Self {
-        let mut search = Self { plan, witnesses: BTreeMap::new(), authors: BTreeMap::new() };
+        let mut search = Self {
+            plan,
+            witnesses: BTreeMap::new(),
+            shown: BTreeSet::new(),
+            authors: BTreeMap::new(),
+        };
         for (at, step) in plan.steps.iter().enumerate() {
             let mut shown = step.sight.and_then(Sight::shown);
             for &effect in &step.effects {
@@ -91,6 +98,7 @@ impl<'a, R: Rank> Search<'a, R> {
                     shown = Some((version, None));
                 }
             }
+            search.shown.extend(shown.map(|it| it.0));
             if let Some((version, tags)) = shown.filter(|_| step.is_done) {
                 search.witnesses.entry(version).or_default().push((at, tags));
             }
@@ -144,13 +152,18 @@ impl<'a, R: Rank> Search<'a, R> {
         ready
     }
 
-    /// Takes the reads that fit, and the failed deletes of versions that no answer needs any more.
+    /// Takes the reads that fit, the deletes that found nothing, and the failed deletes of versions
+    /// that no answer needs any more.
     fn take_harmless_steps(&self, state: &mut State<R>) {
         loop {
             let left = state.due.len() + state.possible.len();
             for (at, step) in self.ready(state, &state.due) {
                 if step.effects.is_empty() && self.fits(&state.stack, step.sight) {
                     state.due.retain(|&it| it != at);
+                } else if let [Effect::Remove(id)] = step.effects[..]
+                    && step.sight == Some(Sight::Missing(id))
+                {
+                    self.take_unless_it_ends_a_write(state, at);
                 }
             }
             for (at, step) in self.ready(state, &state.possible) {
@@ -174,10 +187,44 @@ impl<'a, R: Rank> Search<'a, R> {
         }
     }
 
+    fn take_unless_it_ends_a_write(&self, state: &mut State<R>, at: usize) {
+        let steps = &self.plan.steps;
+        let Some(next) = self.after(state, at, steps[at].effects[0], 0) else { return };
+        let is_cut = |it: &Step<R>| {
+            it.effects.iter().any(|&e| next.has_ended(it, e) && !state.has_ended(it, e))
+        };
+        if !state.possible.iter().any(|&it| is_cut(&steps[it])) {
+            *state = next;
+        }
+    }
+
+    /// Takes the puts of the null version that no answer has shown, as it is about to be replaced.
+    fn with_unseen_puts(&self, state: &State<R>, but: usize) -> State<R> {
+        let mut state = state.clone();
+        for (at, step) in self.ready(&state, &state.due) {
+            if let [Effect::Add(it @ Version { id: Id::Null, content: Content::Object(_) })] =
+                step.effects[..]
+                && at != but
+                && step.sight.is_none()
+                && !self.shown.contains(&it)
+            {
+                self.take_unless_it_ends_a_write(&mut state, at);
+            }
+        }
+        state
+    }
+
     fn successors(&self, state: &State<R>) -> Vec<State<R>> {
         let mut successors = Vec::new();
         for (at, step) in self.ready(state, &state.due) {
-            successors.extend(step.effects.iter().filter_map(|&it| self.after(state, at, it, 0)));
+            successors.extend(step.effects.iter().filter_map(|&effect| match effect {
+                Effect::Add(Version { id: Id::Null, .. }) | Effect::Remove(Id::Null)
+                    if step.sight.is_none() =>
+                {
+                    self.after(&self.with_unseen_puts(state, at), at, effect, 0)
+                }
+                _ => self.after(state, at, effect, 0),
+            }));
         }
         // Of failed writes that are alike, the one that ends first is spent first.
         let mut tried = Vec::new();
