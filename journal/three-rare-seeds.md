@@ -1,0 +1,17 @@
+# Three rare seeds, and what they cost
+
+CI draws 96,000 `store` seeds and 43,520 `cluster` seeds afresh, so a fault that one seed in 136,000 meets fails half of its runs. One did, and held back small extents, versioning and lone reads together.
+Fixing CI's seeds would have hidden the fault, and was not done.
+
+| Seed | What failed | Whose fault | Now |
+|---|---|---|---|
+| `store` 555553337731835 | A put got a needless `Full` | The store's | [Copies wait for their records on every disk](attacking-small-extents.md) |
+| `store` 410474741836940 | A key gave `Unknown`, with no excuse | The oracle's | It counts every extent that a hit runs over |
+| `cluster` 506062479128434, at 46b4e6e8 | A history of versions was too tangled to check | The checker's | It passes over orders that cannot matter |
+
+**The oracle.** The elevator joins neighbouring writes, so one request can now run through three tiny extents. Such a write was misdirected over a whole extent of the index, and so over both copies of each leaf in it.
+The oracle looked only at a hit's first and last byte, which lay in other extents. The rule for what excuses a lost index is the same as before.
+
+**The checker.** In that run about 30 requests for one name waited together for several seconds. The search tried every subset of two kinds of step: deletes of the null version that had found nothing, and puts of it that no answer had shown.
+It now takes the first kind as soon as it fits, and the second just before the null version is replaced anyway, unless either would end a failed write. That took the search from over 300,000 states to 9,569.
+Both only leave orders out, so neither can make a wrong history pass. Calling an undecided history good was the other way, and would have.
