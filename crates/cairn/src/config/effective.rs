@@ -78,6 +78,7 @@ fn settings(config: &Config) -> Vec<(String, Option<Value>)> {
         ("storage.faults", plain(storage.faults)),
         ("cluster.first_nodes", plain(upkeep.first_nodes)),
         ("cluster.rebuild_after", time(upkeep.rebuild_after)),
+        ("cluster.stop_notice", time(cluster.stop_notice())),
         ("cluster.seal_every", time(upkeep.seal_every)),
         ("cluster.scrub_every", time(upkeep.scrub_every)),
         ("cluster.scrub_rate", cluster.scrub_rate.and_then(|it| size(it.0))),

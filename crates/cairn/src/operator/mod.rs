@@ -1,12 +1,14 @@
 //! `cairn admin`: the operator's commands.
 
 mod client;
+mod safe_to_stop;
 mod tables;
 mod verify;
 mod wait;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
+use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -78,17 +80,20 @@ enum Action {
         #[arg(long, value_name = "TIME", value_parser = cairn_units::duration)]
         timeout: Option<Duration>,
     },
+    /// Says whether a node or a zone can stop with every key still served. Exits with 0 if so, and 3 if not
+    SafeToStop(safe_to_stop::SafeToStopArgs),
     #[command(flatten)]
     Command(Command),
 }
 
-pub fn run(args: AdminArgs) -> Result<()> {
+pub fn run(args: AdminArgs) -> Result<ExitCode> {
     let progress = wait::Progress::default();
     if let Action::Wait { timeout: Some(timeout) } = args.action {
         progress.fail_after(timeout);
     }
     let (client, status) = connect(&args)?;
     match &args.action {
+        Action::SafeToStop(question) => return question.run(&args, &client),
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),
@@ -120,7 +125,8 @@ pub fn run(args: AdminArgs) -> Result<()> {
             }
             Ok(())
         }
-    }
+    }?;
+    Ok(ExitCode::SUCCESS)
 }
 
 impl AdminArgs {
@@ -263,6 +269,8 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)
         | Command::Undrain(_)
+        | Command::Maintenance { .. }
+        | Command::EndMaintenance(_)
         | Command::GiveUp(_)
         | Command::NeverRestored { promised: false }
         | Command::Scrub

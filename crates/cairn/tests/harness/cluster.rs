@@ -129,7 +129,7 @@ impl Cluster {
     pub fn setup_command(&self, etcd: &EtcdCluster, options: &[&str]) -> Command {
         let mut command = cairn();
         command.arg("setup").arg(self.folder().join("hosts")).arg("--out").arg(self.folder());
-        command.args(options);
+        command.args(["--set", "cluster.stop_notice=0s"]).args(options);
         command.args([
             "--etcd",
             &etcd.endpoints().join(","),
