@@ -31,6 +31,7 @@ pub fn new_access_key(name: &str) -> AccessKey {
         name: name.into(),
         all_buckets: None,
         creates_buckets: false,
+        expires_s: None,
     }
 }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Bucket, BucketId, Right};
 
 /// What a client signs its requests with.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccessKey {
     /// Sent with each request.
     pub id: String,
@@ -19,10 +19,61 @@ pub struct AccessKey {
     pub all_buckets: Option<Right>,
     /// Whether it may create buckets, which it then owns.
     pub creates_buckets: bool,
+    /// When it stops working, if ever, in seconds since 1970.
+    #[serde(default)]
+    pub expires_s: Option<i64>,
+}
+
+/// A right on only those names in a bucket that begin with one of some prefixes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefixRight {
+    /// Below [`Right::Owner`], which is about a whole bucket.
+    pub right: Right,
+    /// One or more.
+    pub prefixes: Vec<String>,
+}
+
+impl PrefixRight {
+    /// Whether it is about `name`, and so about all that begin with that.
+    pub fn covers(&self, name: &str) -> bool {
+        self.prefixes.iter().any(|prefix| name.starts_with(prefix))
+    }
+
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        self.right >= other.right && other.prefixes.iter().all(|prefix| self.covers(prefix))
+    }
+}
+
+/// What anybody may do with a bucket, even without a key.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Public {
+    /// Nothing.
+    #[default]
+    No,
+    /// Get the objects whose names they know.
+    Unlisted,
+    /// List them too.
+    Listed,
+}
+
+/// From whether its ACL is `public-read`.
+impl From<bool> for Public {
+    fn from(public_read: bool) -> Self {
+        if public_read { Self::Listed } else { Self::No }
+    }
+}
+
+impl std::str::FromStr for Public {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(serde::de::value::StrDeserializer::new(text))
+    }
 }
 
 impl AccessKey {
-    /// What it has been granted on `bucket`, by name or with all the others.
+    /// What it has been granted on all of `bucket`, by name or with all the others.
     pub fn right_on(&self, bucket: &Bucket) -> Option<Right> {
         self.all_buckets.max(bucket.grants.get(&self.id).copied())
     }
@@ -35,15 +86,15 @@ impl fmt::Debug for AccessKey {
 }
 
 impl Bucket {
-    /// Whether the holder of `key`, or of none, has `right`.
+    /// Whether the holder of `key`, or of none, has `right` on all of it.
     pub fn allows(&self, key: Option<&AccessKey>, right: Right) -> bool {
-        (right == Right::Read && self.settings.public_read)
+        (right == Right::Read && self.settings.public_read == Public::Listed)
             || key.is_some_and(|key| key.right_on(self) >= Some(right))
     }
 }
 
 /// Sets one thing that a key may do, whatever it was before.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Grant {
     /// Its right on one bucket.
     Bucket(BucketId, Option<Right>),
@@ -51,6 +102,8 @@ pub enum Grant {
     AllBuckets(Option<Right>),
     /// Whether it may create buckets.
     Creation(bool),
+    /// Its right on one bucket, to be on a part of that.
+    Prefixes(BucketId, PrefixRight),
 }
 
 /// One thing that can be allowed and withdrawn again, any number of times.

@@ -83,6 +83,7 @@ impl Change {
             | Self::ReopenBucket { .. }
             | Self::RemoveBucket { .. }
             | Self::PutAccessKey(..)
+            | Self::ImportAccessKey(..)
             | Self::Grant { .. }
             | Self::RemoveAccessKey { .. }
             | Self::RecallFloor { .. }

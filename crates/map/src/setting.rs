@@ -15,7 +15,7 @@ use crate::{BucketId, Privilege, Versioning};
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Setting {
     /// See [`Settings::public_read`].
-    PublicRead(bool),
+    PublicRead(crate::Public),
     /// See [`Settings::cors`].
     Cors(Bytes),
     /// See [`Settings::tags`].
@@ -74,7 +74,7 @@ pub struct Settings {
     ///
     /// Off by default, as it shows the bucket to everybody. Turn it on to publish objects without
     /// signing URLs. See `journal/who-may-do-what.md`.
-    pub public_read: bool,
+    pub public_read: crate::Public,
     /// Its rules for browsers, as the frontend encodes them. Empty if it has none.
     pub cors: Bytes,
     /// Its tags, likewise.

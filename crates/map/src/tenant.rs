@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Epoch, ModeChanges, Settings};
+use crate::{BucketId, Epoch, ModeChanges, PrefixRight, Settings};
 
 /// A namespace for objects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +36,8 @@ pub struct Bucket {
     pub in_doubt: bool,
     /// What each access key may do with it, by the key's id. A later bucket of its name inherits nothing.
     pub grants: BTreeMap<String, Right>,
+    /// The same for keys that may use only a part of it. No key is in both.
+    pub prefix_grants: BTreeMap<String, PrefixRight>,
     /// What its owners have set.
     pub settings: Settings,
     /// When its versioning changed.
@@ -62,6 +64,7 @@ impl Bucket {
             closing,
             in_doubt,
             grants,
+            prefix_grants: BTreeMap::new(),
             settings,
             mode_changes: ModeChanges::default(),
         }
@@ -70,12 +73,13 @@ impl Bucket {
     /// Takes every right on it, and turns off each setting that a restore does not keep.
     pub(crate) fn withdraw_privileges(&mut self) {
         self.grants.clear();
+        self.prefix_grants.clear();
         self.settings.withdraw();
     }
 
     /// For a bucket that is being created.
     pub(crate) fn give(&mut self, BucketAccess { public_read, grants }: BucketAccess) {
-        (self.settings.public_read, self.grants) = (public_read, grants);
+        (self.settings.public_read, self.grants) = (public_read.into(), grants);
     }
 }
 

@@ -15,6 +15,7 @@
 //!
 //! This crate knows nothing of quorums or extents. `docs/s3.md` lists what is supported.
 
+mod access_log;
 mod acl;
 mod checksum;
 mod clients;
@@ -38,6 +39,7 @@ mod signing;
 mod tags;
 mod text;
 
+pub use access_log::AccessLog;
 pub use clients::{Clients, Connection, Limits};
 pub use config::{Config, ConfigError};
 pub use guard::MAX_SKEW_S;

@@ -22,6 +22,7 @@ pub struct Metrics {
     pub failed_authentications: Counter,
     pub refused_changes: Counter,
     pub shed_requests: Counter,
+    pub dropped_log_lines: Counter,
     pub received_bytes: Counter,
     pub sent_bytes: Counter,
 }
@@ -51,6 +52,7 @@ impl Metrics {
             failed_authentications: Counter::default(),
             refused_changes: Counter::default(),
             shed_requests: Counter::default(),
+            dropped_log_lines: Counter::default(),
             received_bytes: Counter::default(),
             sent_bytes: Counter::default(),
         };
@@ -64,6 +66,8 @@ impl Metrics {
         registry.register("refused_changes", help, metrics.refused_changes.clone());
         let help = "Requests that admission control refused. They are not among the others";
         registry.register("shed_requests", help, metrics.shed_requests.clone());
+        let help = "Requests that the access log lacks, as it could not be written in time";
+        registry.register("dropped_log_lines", help, metrics.dropped_log_lines.clone());
         let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());
         registry.register_with_unit(
             "received",

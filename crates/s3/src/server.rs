@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
-use crate::{Clients, Config, Connection, Handler, Limits, Listener};
+use crate::{AccessLog, Clients, Config, Connection, Handler, Limits, Listener};
 
 /// Serves S3 for one node.
 pub struct Server {
@@ -21,6 +21,7 @@ pub struct Server {
     config: Config,
     metrics: Arc<Metrics>,
     clients: Arc<Clients>,
+    access_log: Option<AccessLog>,
     stop_notice: Duration,
 }
 
@@ -30,6 +31,7 @@ impl Server {
         coordinator: Arc<Coordinator>,
         config: &Config,
         limits: Limits,
+        access_log: Option<AccessLog>,
         registry: &mut Registry,
     ) -> Self {
         Self {
@@ -37,6 +39,7 @@ impl Server {
             config: config.clone(),
             metrics: Arc::new(Metrics::register(registry)),
             clients: Clients::new("s3", limits, registry),
+            access_log,
             stop_notice: Duration::ZERO,
         }
     }
@@ -49,8 +52,9 @@ impl Server {
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
     /// grace. Stop the node only after this returns.
     pub async fn serve(self, listener: Listener, stop: impl Future<Output = ()>) {
-        let Self { coordinator, config, metrics, clients, stop_notice } = self;
-        let frontend = Frontend::new(coordinator, &config, listener.tls.is_some(), metrics);
+        let Self { coordinator, config, metrics, clients, access_log, stop_notice } = self;
+        let frontend =
+            Frontend::new(coordinator, &config, listener.tls.is_some(), metrics, access_log);
         let handler = Arc::new(Stoppable { frontend, is_stopping: AtomicBool::new(false) });
         let stop = async {
             stop.await;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
-use cairn_map::Right;
+use cairn_map::{Public, Right};
 use serde::{Deserialize, Serialize};
 
 pub const STATUS_PATH: &str = "/v1/status";
@@ -158,6 +158,29 @@ pub enum Command {
         #[arg(long)]
         #[serde(default)]
         create_buckets: bool,
+        /// Have it stop working after this time, such as 90d [default: never]
+        #[arg(long, value_name = "TIME")]
+        expires_in: Option<String>,
+    },
+    /// Adds an access key that clients have from another store. It has no rights until granted some
+    ImportKey {
+        /// Whose it is
+        name: String,
+        /// Its id
+        id: String,
+        /// A file with its secret, which may be /dev/stdin
+        #[arg(long = "secret-file", value_name = "FILE", value_parser = Secret::read)]
+        secret: Secret,
+        /// Have it stop working after this time, such as 90d [default: never]
+        #[arg(long, value_name = "TIME")]
+        expires_in: Option<String>,
+    },
+    /// Says what anybody may do with a bucket, even without a key
+    SetPublic {
+        /// The bucket's name
+        bucket: String,
+        /// no; unlisted, to get the objects whose names they know; or listed
+        public: Public,
     },
     /// Sets a key's right on a bucket, in place of any that it had there
     Grant {
@@ -167,6 +190,10 @@ pub enum Command {
         right: Right,
         /// The bucket's name, or '*' for every bucket, present and future
         bucket: String,
+        /// Only for the names that begin so, such as users/7/. It may be given several times
+        #[arg(long)]
+        #[serde(default)]
+        prefix: Vec<String>,
     },
     /// Takes back what `grant` gave for a bucket, or for '*'
     Withdraw {
@@ -188,6 +215,23 @@ pub enum Command {
         /// The key's id
         id: String,
     },
+}
+
+/// The secret of an access key, which commands are logged without.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Secret(pub(crate) String);
+
+impl Secret {
+    fn read(path: &str) -> std::io::Result<Self> {
+        let text = std::io::read_to_string(std::io::Read::take(std::fs::File::open(path)?, 4096))?;
+        Ok(Self(text.trim_start_matches('\u{feff}').trim().into()))
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("hidden")
+    }
 }
 
 /// What a command did.
@@ -243,6 +287,9 @@ pub struct Status {
     pub buckets: Vec<String>,
     /// The names of those that anybody may read.
     pub public_buckets: Vec<String>,
+    /// The public buckets that not everybody may list.
+    #[serde(default)]
+    pub unlisted_buckets: Vec<String>,
     /// Without their secrets.
     pub keys: Vec<KeyStatus>,
 }
@@ -278,6 +325,12 @@ pub struct KeyStatus {
     pub creates_buckets: bool,
     /// By the bucket's name, or `*` for every bucket.
     pub rights: BTreeMap<String, Right>,
+    /// For each bucket on only a part of which it has that right, how those names begin.
+    #[serde(default)]
+    pub prefixes: BTreeMap<String, Vec<String>>,
+    /// When it stops working, as in RFC 3339, if ever.
+    #[serde(default)]
+    pub expires: Option<String>,
 }
 
 /// One node in a [`Status`].

@@ -1,6 +1,7 @@
 //! The admin endpoint. Health, metrics and the console's own files are open to all;
 //! everything else needs the token.
 
+mod access;
 pub mod api;
 mod commands;
 mod console;

@@ -4,14 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use cairn_cluster::{Diagnosis, Release, key};
-use cairn_map::{AccessKey, Disk, Map, PartitionId, Presence};
+use cairn_map::{Disk, Map, PartitionId, Presence, Public};
 use cairn_store::Stat;
 use futures::{StreamExt, stream};
 
-use super::api::{
-    ALL_BUCKETS, DiskState, DiskStatus, Doubt, KeyStatus, Location, NodeJobs, NodeStatus, Replica,
-    Status,
-};
+use super::api::{DiskState, DiskStatus, Doubt, Location, NodeJobs, NodeStatus, Replica, Status};
 use super::service;
 use crate::daemon::{AdminCall, Daemon, LocalDisk};
 
@@ -32,7 +29,10 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     // A drained disk cannot be forgotten until it has handed over.
     let drained = map.disks().filter(|disk| disk.draining && disk.presence == Presence::Up);
     let to_hand_over: usize = drained.map(|disk| disk.leftover.len()).sum();
-    let public = map.buckets().filter(|bucket| bucket.settings.public_read);
+    let buckets_that_are = |kinds: &[Public]| {
+        let found = map.buckets().filter(|it| kinds.contains(&it.settings.public_read));
+        found.map(|it| it.name.clone()).collect()
+    };
     warnings.extend(service::room_warning(&nodes));
     Ok(Status {
         outages: service::outages(&map, &nodes),
@@ -50,8 +50,9 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         doubts: doubts(&map),
         nodes,
         buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
-        public_buckets: public.map(|bucket| bucket.name.clone()).collect(),
-        keys: key_statuses(&map),
+        public_buckets: buckets_that_are(&[Public::Unlisted, Public::Listed]),
+        unlisted_buckets: buckets_that_are(&[Public::Unlisted]),
+        keys: super::access::key_statuses(&map),
     })
 }
 
@@ -81,24 +82,6 @@ fn doubts(map: &Map) -> Vec<Doubt> {
         }
     }
     doubts.into_values().collect()
-}
-
-fn key_statuses(map: &Map) -> Vec<KeyStatus> {
-    let status = |key: &AccessKey| KeyStatus {
-        id: key.id.clone(),
-        name: key.name.clone(),
-        creates_buckets: key.creates_buckets,
-        rights: key.all_buckets.map(|right| (ALL_BUCKETS.into(), right)).into_iter().collect(),
-    };
-    let mut keys: BTreeMap<_, _> = map.access_keys().map(|key| (&key.id, status(key))).collect();
-    for bucket in map.buckets() {
-        for (id, &right) in &bucket.grants {
-            if let Some(key) = keys.get_mut(id) {
-                key.rights.insert(bucket.name.clone(), right);
-            }
-        }
-    }
-    keys.into_values().collect()
 }
 
 async fn node_status(

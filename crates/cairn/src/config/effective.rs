@@ -50,6 +50,8 @@ fn settings(config: &Config) -> Vec<(String, Option<Value>)> {
         ("admin_token_file", plain(&config.admin_token_file)),
         ("disks", plain(&config.disks)),
         ("threads", plain(config.threads.or(std::thread::available_parallelism().ok()))),
+        ("access_log_dir", plain(&config.access_log_dir)),
+        ("access_log_hours", plain(config.access_log_hours())),
         ("listen.s3", plain(listen.s3)),
         ("listen.admin", plain(listen.admin)),
         ("listen.nodes", plain(listen.nodes)),

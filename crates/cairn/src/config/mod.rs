@@ -27,6 +27,7 @@ pub use self::registry::RegistrySettings;
 pub use self::tls::TlsSettings;
 use crate::{secrets, system};
 
+const ACCESS_LOG_HOURS: NonZeroUsize = NonZeroUsize::new(24).unwrap();
 const SMALLEST_DISK: ByteSize = ByteSize::mib(64);
 const INDEX_MEMORY_SHARE: u64 = 4;
 /// Enough for a balancer that checks every second, and takes a node out after three failures.
@@ -48,6 +49,10 @@ pub struct Config {
     pub admin_token_file: PathBuf,
     pub disks: Vec<PathBuf>,
     pub threads: Option<NonZeroUsize>,
+    /// Logs each S3 request to a file in this folder. Off by default, for its volume. Set it to learn
+    /// who did what. See `journal/narrower-rights.md`.
+    pub access_log_dir: Option<PathBuf>,
+    access_log_hours: Option<NonZeroUsize>,
     pub listen: Listen,
     /// Encrypts the S3 and admin ports. Off by default, as it needs a certificate. Turn it on
     /// unless their network is trusted. The gain is secrecy, and was not measured. Its cost for
@@ -155,6 +160,7 @@ impl Config {
         })?;
         let files = [&mut config.state_dir, &mut config.secret_file, &mut config.admin_token_file];
         let tls = config.tls.iter_mut().flat_map(TlsSettings::paths_mut);
+        let files = files.into_iter().chain(&mut config.access_log_dir);
         for path in
             files.into_iter().chain(tls).chain(&mut config.disks).chain(config.registry.paths_mut())
         {
@@ -203,6 +209,18 @@ impl Config {
 
     pub fn admin_token(&self) -> Result<String> {
         secrets::read_token(&self.admin_token_file).context("`admin_token_file`")
+    }
+
+    fn access_log_hours(&self) -> NonZeroUsize {
+        self.access_log_hours.unwrap_or(ACCESS_LOG_HOURS)
+    }
+
+    pub fn access_log(&self) -> Result<Option<cairn_s3::AccessLog>> {
+        let open = |folder: &PathBuf| {
+            system::make_private_folder(folder)?;
+            anyhow::Ok(cairn_s3::AccessLog::open(folder, &self.name, self.access_log_hours())?)
+        };
+        self.access_log_dir.as_ref().map(open).transpose().context("`access_log_dir`")
     }
 
     /// The secrets and certificates that it names.

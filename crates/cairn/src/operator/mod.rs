@@ -276,6 +276,8 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::Scrub
         | Command::CreateKey { .. }
         | Command::Grant { .. }
+        | Command::ImportKey { .. }
+        | Command::SetPublic { .. }
         | Command::Withdraw { .. }
         | Command::MayCreateBuckets { .. } => return None,
     })

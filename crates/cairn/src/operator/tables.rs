@@ -181,12 +181,20 @@ pub fn buckets(status: &Status) -> String {
 
 pub fn keys(status: &Status) -> String {
     let rows = status.keys.iter().map(|key| {
-        let rights = key.rights.iter().map(|(bucket, right)| format!("{right} {bucket}"));
+        let rights = key.rights.iter().map(|(bucket, right)| match key.prefixes.get(bucket) {
+            Some(prefixes) => format!("{right} {bucket} under {prefixes:?}"),
+            None => format!("{right} {bucket}"),
+        });
         let all: Vec<_> =
             rights.chain(key.creates_buckets.then(|| "create buckets".into())).collect();
-        vec![key.id.clone(), key.name.clone(), all.join(", ")]
+        vec![
+            key.id.clone(),
+            key.name.clone(),
+            all.join(", "),
+            key.expires.clone().unwrap_or_default(),
+        ]
     });
-    table(&["ID", "NAME", "RIGHTS"], rows.collect())
+    table(&["ID", "NAME", "RIGHTS", "EXPIRES"], rows.collect())
 }
 
 pub fn done(done: &Done) -> String {

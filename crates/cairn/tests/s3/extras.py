@@ -102,7 +102,8 @@ class PassedOver(WithObject):
                 target = f"/{self.bucket}{target}"
                 in_query = f"{target}{'&' if '?' in target else '?'}{name}=1"
                 for request in Signed(method, target, headers={name: "1"}), Signed(method, in_query):
-                    self.assertEqual(request.send().outcome, REFUSED, request.head())
+                    expected = (400, "InvalidToken") if name.endswith("token") else REFUSED
+                    self.assertEqual(request.send().outcome, expected, request.head())
         self.assert_holds("key", b"value")
 
     def test_a_value_that_holds_does_not_hide_a_second_one(self):

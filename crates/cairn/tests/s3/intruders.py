@@ -272,7 +272,7 @@ class EveryAdminOperation(Test):
             for method in "GET", "HEAD", "PUT", "POST", "DELETE", "OPTIONS":
                 for authorization in self.credentials:
                     self.assertEqual(ask_admin(method, target, authorization).status, 401, path)
-            self.assertIn(ask_admin("GET", target).status, (200, 405), path)
+            self.assertIn(ask_admin("GET", target).status, (404,) if path == "/v1/link" else (200, 405), path)
         self.assertEqual(self.keys(), [])
 
     def test_every_command_needs_the_token(self):

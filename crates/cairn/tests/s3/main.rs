@@ -113,6 +113,11 @@ fn a_versioned_bucket_keeps_every_version() {
 }
 
 #[test]
+fn rights_can_be_narrowed_to_a_prefix_a_time_or_a_policy_and_their_use_is_logged() {
+    run("narrow_rights", &cluster(&["--set", "access_log_dir=access"]));
+}
+
+#[test]
 fn a_key_that_may_write_can_destroy_no_history() {
     run("version_rights.Rights", &cluster(&[]));
 }

@@ -3,9 +3,9 @@
 use std::mem::replace;
 use std::sync::Arc;
 
-use super::Applied;
+use super::{Applied, require};
 use crate::format::Format;
-use crate::{Bucket, BucketId, Grant, Map, Privilege, Refusal};
+use crate::{AccessKey, Bucket, BucketId, Grant, Map, Privilege, Refusal};
 
 impl Map {
     pub(super) fn grant(&mut self, id: &str, grant: Grant) -> Applied {
@@ -21,12 +21,20 @@ impl Map {
                 (Privilege::Creation(id.into()), !allowed)
             }
             Grant::Bucket(bucket, right) => {
-                let grants = &mut self.bucket_mut(bucket)?.grants;
+                let Bucket { grants, prefix_grants, .. } = self.bucket_mut(bucket)?;
                 let old = match right {
                     Some(right) => grants.insert(id.into(), right),
                     None => grants.remove(id),
                 };
+                let old = old.or(prefix_grants.remove(id).map(|it| it.right));
                 (Privilege::Bucket(id.into(), bucket), right.is_none() || right < old)
+            }
+            Grant::Prefixes(bucket, new) => {
+                let Bucket { grants, prefix_grants, .. } = self.bucket_mut(bucket)?;
+                let is_narrower = grants.remove(id).is_some()
+                    || prefix_grants.get(id).is_some_and(|old| !new.includes(old));
+                prefix_grants.insert(id.into(), new);
+                (Privilege::Bucket(id.into(), bucket), is_narrower)
             }
         };
         if is_withdrawn {
@@ -69,13 +77,25 @@ impl Map {
         self.withdrawals.insert(privilege.clone(), times);
     }
 
+    /// An id that was revoked stays so, or its presigned URLs and temporary credentials would return.
+    pub(super) fn import_access_key(&mut self, key: &AccessKey) -> Applied {
+        let is_free = self.access_key(&key.id).is_none_or(|it| **it == *key);
+        require(is_free && !self.revocations.contains_key(&key.id), Refusal::AccessKeyIdIsTaken)?;
+        self.access_keys.insert(key.id.clone(), Arc::new(key.clone()));
+        Ok(())
+    }
+
     pub(super) fn remove_access_key(&mut self, id: &str) -> Applied {
         self.access_keys.remove(id).ok_or(Refusal::NoSuchAccessKey)?;
         self.creations.remove(id);
         *self.revocations.entry(id.into()).or_default() += 1;
-        let granted = self.buckets().filter(|bucket| bucket.grants.contains_key(id));
+        let granted = self
+            .buckets()
+            .filter(|it| it.grants.contains_key(id) || it.prefix_grants.contains_key(id));
         for bucket in granted.map(|bucket| bucket.id).collect::<Vec<_>>() {
-            self.bucket_mut(bucket)?.grants.remove(id);
+            let bucket = self.bucket_mut(bucket)?;
+            bucket.grants.remove(id);
+            bucket.prefix_grants.remove(id);
         }
         Ok(())
     }

@@ -56,7 +56,7 @@ old_enum! {
     AnswerRollCall { node: String, rebuilt_at: Epoch, partition_count: u32, except: PartitionSet },
     CreateBucket { name: String, created_ms: u64, grouping_depth: u8, access: BucketAccess9 },
     SetPublicRead { bucket: BucketId, public_read: bool } =>
-        Change::Configure { bucket, setting: Setting::PublicRead(public_read) },
+        Change::Configure { bucket, setting: Setting::PublicRead(public_read.into()) },
     SetCors { bucket: BucketId, cors: Bytes } =>
         Change::Configure { bucket, setting: Setting::Cors(cors) },
     CloseBucket { bucket: BucketId },

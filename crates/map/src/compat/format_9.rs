@@ -148,13 +148,7 @@ old_struct! {
 }
 
 old_struct! {
-    AccessKey9 => AccessKey = AccessKey {
-        id: String::new(),
-        secret: String::new(),
-        name: String::new(),
-        all_buckets: None,
-        creates_buckets: false,
-    };
+    AccessKey9 => AccessKey = AccessKey::default();
     id: String,
     secret: String,
     name: String,

@@ -32,7 +32,7 @@ const NOT_BEGUN: u64 = u64::MAX;
 /// a stale one costs at most a poor choice.
 pub struct Connection {
     pub(super) clients: Arc<Clients>,
-    pub(super) address: IpAddr,
+    pub(crate) address: IpAddr,
     pub(super) id: u64,
     key: Mutex<Option<Arc<AccessKey>>>,
     head: Mutex<Share>,

@@ -101,6 +101,7 @@ mod tests {
                 name: String::new(),
                 all_buckets: None,
                 creates_buckets: false,
+                expires_s: None,
             })),
             address: [10, 0, 0, address].into(),
             amount: 1,

@@ -5,10 +5,13 @@
 
 use std::sync::Arc;
 
-use cairn_cluster::{Coordinator, Error};
-use cairn_map::{AccessKey, Bucket, Map, Right};
+use cairn_cluster::{Address, Coordinator, Error};
+use cairn_map::{AccessKey, Bucket, Map, Public, Right};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
+use super::now_s;
+use super::session::Session;
+use super::usage::{Subject, Usage};
 use crate::error::{OrS3Error, from_cluster};
 
 /// What an operation demands of its sender.
@@ -22,28 +25,86 @@ pub enum Need {
     Right(Right),
 }
 
+/// Who has signed a request.
+#[derive(Clone)]
+pub struct Signer {
+    pub key: Arc<AccessKey>,
+    /// If they had only temporary credentials from that key.
+    pub(super) session: Option<Arc<Session>>,
+}
+
 /// What a request asks leave for.
 pub struct Application<'a> {
-    /// The key that signed it, if any did.
-    pub key: Option<Arc<AccessKey>>,
+    pub signer: Option<&'a Signer>,
     pub need: Need,
     pub bucket: &'a str,
-    /// The bucket that a copy reads from.
-    pub source: Option<&'a str>,
+    pub usage: Usage,
+    /// The bucket that a copy reads from, and what there.
+    pub source: Option<(Box<str>, Usage)>,
 }
 
 /// Leave to carry out one request.
 #[derive(Clone)]
 pub struct Permit {
-    key: Option<Arc<AccessKey>>,
-    bucket: Option<(Arc<Bucket>, Right)>,
-    source: Option<Arc<Bucket>>,
+    signer: Option<Signer>,
+    bucket: Option<Access>,
+    source: Option<Box<Access>>,
+}
+
+/// What has been allowed in one bucket.
+#[derive(Clone)]
+struct Access {
+    bucket: Arc<Bucket>,
+    right: Right,
+    usage: Usage,
+}
+
+impl Signer {
+    pub fn session_name(&self) -> Option<&str> {
+        Some(&self.session.as_ref()?.name)
+    }
+
+    /// What has become of them in `map`.
+    fn current(&self, map: &Map) -> S3Result<Self> {
+        self.session.as_deref().map_or(Ok(()), Session::check_time)?;
+        Ok(Self { key: key_in(map, &self.key.id)?.clone(), session: self.session.clone() })
+    }
+
+    fn policy_allows(&self, bucket: &str, usage: &Usage) -> bool {
+        self.session.iter().flat_map(|it| &it.policy).all(|policy| policy.allows(bucket, usage))
+    }
+
+    /// Whether they have been granted `right` for `usage`. That the bucket is public counts for nothing.
+    fn has(&self, right: Right, bucket: &Bucket, usage: &Usage) -> bool {
+        let on_a_part = || {
+            let grant = bucket.prefix_grants.get(&self.key.id).filter(|it| it.right >= right);
+            grant.is_some_and(|grant| match &usage.subject {
+                Subject::Bucket => true,
+                Subject::Listing(name) | Subject::Object(name) => grant.covers(name),
+            })
+        };
+        let on_all = self.key.right_on(bucket) >= Some(right);
+        match right {
+            Right::Owner => on_all && self.session.is_none(),
+            _ => (on_all || on_a_part()) && self.policy_allows(&bucket.name, usage),
+        }
+    }
+}
+
+fn check(signer: Option<&Signer>, right: Right, bucket: &Bucket, usage: &Usage) -> S3Result<()> {
+    let least = match usage.subject {
+        Subject::Object(_) => Public::Unlisted,
+        Subject::Bucket | Subject::Listing(_) => Public::Listed,
+    };
+    let is_allowed = (right == Right::Read && bucket.settings.public_read >= least)
+        || signer.is_some_and(|it| it.has(right, bucket, usage));
+    is_allowed.then_some(()).ok_or_else(|| denial(signer, right))
 }
 
 impl Application<'_> {
     /// Nothing is denied on this node's word alone, so a new right holds at once on every node.
     pub async fn decide(&self, coordinator: &Arc<Coordinator>) -> S3Result<Permit> {
-        if self.need == Need::Right(Right::Owner) && self.key.is_some() {
+        if self.need == Need::Right(Right::Owner) && self.signer.is_some() {
             // These are about the bucket itself, which no replica would find out of date.
             Box::pin(coordinator.current_map()).await.or_s3_error()?;
         }
@@ -56,52 +117,71 @@ impl Application<'_> {
     }
 
     fn judge(&self, map: &Map) -> S3Result<Permit> {
-        let key = current(self.key.as_deref(), map)?;
-        let find = |name, right| match map.bucket_named(name) {
-            Some(bucket) if bucket.allows(key.map(Arc::as_ref), right) => Ok(bucket.clone()),
+        let current = self.signer.map(|it| it.current(map)).transpose()?;
+        let signer = current.as_ref();
+        let find = |name: &str, right, usage: &Usage| match map.bucket_named(name) {
+            Some(bucket) => check(signer, right, bucket, usage).map(|()| Access {
+                bucket: bucket.clone(),
+                right,
+                usage: usage.clone(),
+            }),
             // Which buckets exist is not told to strangers.
-            None if key.is_some() => Err(from_cluster(Error::NoSuchBucket)),
-            _ => Err(denial(key, right)),
+            None if signer.is_some() => Err(from_cluster(Error::NoSuchBucket)),
+            None => Err(unsigned()),
         };
-        let bucket = match (self.need, key) {
-            (Need::Right(right), _) => Some((find(self.bucket, right)?, right)),
+        let bucket = match (self.need, signer) {
+            (Need::Right(right), _) => Some(find(self.bucket, right, &self.usage)?),
             (_, None) => return Err(unsigned()),
-            (Need::Creation, Some(key)) if !key.creates_buckets => {
+            (Need::Creation, Some(it)) if !it.key.creates_buckets || it.session.is_some() => {
                 // Some clients try to create a bucket before each upload, and expect this answer.
-                return Err(match find(self.bucket, Right::Write) {
+                let any = Usage { subject: Subject::Bucket, actions: Default::default() };
+                return Err(match find(self.bucket, Right::Write, &any) {
                     Ok(_) => from_cluster(Error::BucketExists),
                     Err(_) => s3_error!(AccessDenied, "this key may not create buckets"),
                 });
             }
+            (Need::Key, Some(it)) if !it.policy_allows("", &self.usage) => {
+                return Err(s3_error!(
+                    AccessDenied,
+                    "the policy of these credentials forbids that"
+                ));
+            }
             (Need::Key | Need::Creation, Some(_)) => None,
         };
-        let source = self.source.map(|name| find(name, Right::Read)).transpose()?;
-        Ok(Permit { key: key.cloned(), bucket, source })
+        let source = self.source.as_ref().map(|(name, usage)| find(name, Right::Read, usage));
+        Ok(Permit { source: source.transpose()?.map(Box::new), signer: current, bucket })
     }
 }
 
 impl Permit {
     /// Who signed the request, for an operation that needs more than to read.
     pub fn key(&self) -> &AccessKey {
-        self.key.as_ref().expect("only reading is allowed without a key")
+        &self.signer.as_ref().expect("only reading is allowed without a key").key
     }
 
     /// Refuses a request that nobody signed.
     pub fn require_key(&self) -> S3Result<()> {
-        self.key.as_ref().map(drop).ok_or_else(unsigned)
+        self.signer.as_ref().map(drop).ok_or_else(unsigned)
     }
 
-    /// Whether the sender's key had `right` on `bucket` when it was admitted, public or not.
+    /// Whether `signer` has `right` for all that the request does in `bucket`.
+    fn is_granted_to(&self, signer: &Signer, bucket: &Bucket, right: Right) -> bool {
+        let all = self.bucket.iter().chain(self.source.as_deref());
+        let mut there = all.filter(|it| it.bucket.id == bucket.id).peekable();
+        there.peek().is_some() && there.all(|it| signer.has(right, bucket, &it.usage))
+    }
+
+    /// Whether the sender had `right` on `bucket` when it was admitted, public or not.
     pub fn is_granted(&self, bucket: &Bucket, right: Right) -> bool {
-        self.key.as_ref().is_some_and(|key| key.right_on(bucket) >= Some(right))
+        self.signer.as_ref().is_some_and(|it| self.is_granted_to(it, bucket, right))
     }
 
     /// Whether it owns the request's bucket now. It may have lost that right while it held a body back.
     pub fn is_owner(&self, coordinator: &Coordinator) -> bool {
         let map = coordinator.node().peek_map();
-        let key = current(self.key.as_deref(), &map).ok().flatten();
-        let right = key.zip(map.bucket(self.bucket().id)).and_then(|(key, it)| key.right_on(it));
-        right == Some(Right::Owner)
+        let signer = self.signer.as_ref().and_then(|it| it.current(&map).ok());
+        (signer.zip(map.bucket(self.bucket().id)))
+            .is_some_and(|(signer, bucket)| self.is_granted_to(&signer, bucket, Right::Owner))
     }
 
     /// Demands that it has such a right now, for a `purpose` that not all of its operation has.
@@ -114,56 +194,84 @@ impl Permit {
     ) -> S3Result<()> {
         let denial =
             || s3_error!(AccessDenied, "it takes a key with the {right} right to {purpose}");
-        let key = self.key.as_ref().ok_or_else(denial)?;
+        let signer = self.signer.as_ref().ok_or_else(denial)?;
         let judge = |map: &Map| {
             let now = map.bucket(bucket.id).ok_or(Error::NoSuchBucket).or_s3_error()?;
-            (key_in(map, &key.id)?.right_on(now) >= Some(right)).then_some(()).ok_or_else(denial)
+            self.is_granted_to(&signer.current(map)?, now, right).then_some(()).ok_or_else(denial)
         };
         coordinator.look_up(judge).await.or_s3_error()?
     }
 
     /// Whether the request has a bucket, and that has CORS rules.
     pub fn has_cors_rules(&self) -> bool {
-        self.bucket.as_ref().is_some_and(|(bucket, _)| !bucket.settings.cors.is_empty())
+        self.bucket.as_ref().is_some_and(|it| !it.bucket.settings.cors.is_empty())
     }
 
     /// The request's bucket, for an operation that needs a right on it.
     pub fn bucket(&self) -> &Arc<Bucket> {
-        &self.bucket.as_ref().expect("the guard and s3s agree on the operation").0
+        &self.bucket.as_ref().expect("the guard and s3s agree on the operation").bucket
     }
 
     /// The bucket that a copy reads from.
     pub fn source(&self) -> &Arc<Bucket> {
-        self.source.as_ref().expect("the guard and s3s agree on the operation")
+        &self.source.as_ref().expect("the guard and s3s agree on the operation").bucket
     }
 
     /// Checks that it still holds. A client decides how long its body takes, and must not be able
     /// to keep a revoked key alive by sending slowly.
     pub fn confirm(&self, coordinator: &Coordinator) -> S3Result<()> {
+        self.confirm_for(coordinator, None)
+    }
+
+    /// The same for one delete, as the names in a batch are not known when it is admitted.
+    pub fn check_deletion(&self, coordinator: &Coordinator, of: Address) -> S3Result<()> {
+        let subject = Subject::Object(of.name.into());
+        self.confirm_for(
+            coordinator,
+            Some(&Usage::named("DeleteObject", subject, of.version_id.is_some())),
+        )
+    }
+
+    fn confirm_for(&self, coordinator: &Coordinator, other: Option<&Usage>) -> S3Result<()> {
         let map = coordinator.node().peek_map();
-        let key = current(self.key.as_deref(), &map)?;
-        let Some((bucket, right)) = &self.bucket else { return Ok(()) };
-        match map.bucket(bucket.id) {
-            Some(now) if !now.allows(key.map(Arc::as_ref), *right) => Err(denial(key, *right)),
-            // The coordinator knows what to say of a bucket that has gone.
-            _ => Ok(()),
-        }
+        let signer = self.signer.as_ref().map(|it| it.current(&map)).transpose()?;
+        let Some(Access { bucket, right, usage }) = &self.bucket else { return Ok(()) };
+        // The coordinator knows what to say of a bucket that has gone.
+        check(
+            signer.as_ref(),
+            *right,
+            map.bucket(bucket.id).unwrap_or(bucket),
+            other.unwrap_or(usage),
+        )
     }
 }
 
-/// The key with this id.
+/// The key with this id, unless it has expired.
 pub fn key_in<'a>(map: &'a Map, id: &str) -> S3Result<&'a Arc<AccessKey>> {
-    map.access_key(id).ok_or_else(|| s3_error!(InvalidAccessKeyId, "the access key does not exist"))
+    match map.access_key(id) {
+        None => Err(s3_error!(InvalidAccessKeyId, "the access key does not exist")),
+        Some(key) if key.expires_s.is_some_and(|end_s| end_s <= now_s()) => {
+            Err(s3_error!(InvalidAccessKeyId, "the access key has expired"))
+        }
+        Some(key) => Ok(key),
+    }
 }
 
-/// What has become of `key` in `map`.
-fn current<'a>(key: Option<&AccessKey>, map: &'a Map) -> S3Result<Option<&'a Arc<AccessKey>>> {
-    key.map(|key| key_in(map, &key.id)).transpose()
-}
-
-fn denial(key: Option<&Arc<AccessKey>>, right: Right) -> S3Error {
-    match key {
-        Some(_) => s3_error!(AccessDenied, "this key lacks the {right} right on that bucket"),
+fn denial(signer: Option<&Signer>, right: Right) -> S3Error {
+    match signer {
+        Some(Signer { session: None, .. }) => {
+            s3_error!(
+                AccessDenied,
+                "this key lacks the {right} right on that bucket, or on that part of it"
+            )
+        }
+        Some(_) if right == Right::Owner => {
+            s3_error!(AccessDenied, "temporary credentials own no bucket")
+        }
+        Some(_) => s3_error!(
+            AccessDenied,
+            "these credentials' policy forbids that, or their key lacks the {right} right for it"
+        ),
         None => unsigned(),
     }
 }

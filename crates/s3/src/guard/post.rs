@@ -5,7 +5,6 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use cairn_map::AccessKey;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, Request};
@@ -19,7 +18,9 @@ use time::OffsetDateTime;
 
 use super::body::MAX_SHORT_BYTES;
 use super::operation::PUT;
-use super::permit::{self, Application};
+use super::permit::{self, Application, Signer};
+use super::session::TOKEN;
+use super::usage::{Subject, Usage};
 use super::{Guard, Head, MAX_SKEW_S, MAX_VALIDITY_S, Operation, Permit, Submission, sigv2, sigv4};
 use crate::clients::{Charge, Connection};
 use crate::metadata::{STANDARD_HEADERS, StoredHeaders};
@@ -47,6 +48,7 @@ impl Guard {
         operation: &'static Operation,
         body: Incoming,
         connection: &Arc<Connection>,
+        signer: &mut Option<Signer>,
     ) -> S3Result<(&'static Operation, Permit, HttpRequest)> {
         let bucket = &head.bucket().to_owned();
         let Head { mut parts, mut query, .. } = head;
@@ -64,7 +66,8 @@ impl Guard {
         let form = tokio::time::timeout(self.config.stall_timeout(), form).await;
         let Form { mut fields, filename, rest } = form.map_err(|_| payload::stalled())??;
 
-        let (signer, policy) = self.authenticate_form(&fields).await?;
+        let (found, policy) = self.authenticate_form(&fields).await?;
+        let signer = &*signer.insert(found);
         fields.retain(|name, _| {
             !UNLIMITED.contains(&name.as_str()) && !name.starts_with("x-ignore-")
         });
@@ -75,17 +78,18 @@ impl Guard {
             return Err(s3_error!(InvalidArgument, "the form and the URL name different buckets"));
         }
         check_fields(&policy, &fields)?;
-        let application =
-            Application { key: Some(signer), need: operation.need, bucket, source: None };
-        let permit = application.decide(&self.coordinator).await?;
-        connection.admit_with(application.key.as_ref());
-
         let key = fields.remove("key").filter(|key| !key.is_empty());
         let key = key.ok_or_else(|| s3_error!(InvalidArgument, "the form needs a key"))?;
         let uri = format!("/{bucket}/{}", text::encode_path(key.as_bytes()));
         parts.uri = uri.parse().map_err(|_| s3_error!(KeyTooLongError))?;
         parts.extensions.insert(Success::take(&mut fields));
         parts.headers = into_headers(fields)?;
+
+        let usage = Usage::of(&PUT, Subject::Object(key), false, &parts.headers);
+        let application =
+            Application { signer: Some(signer), need: operation.need, bucket, usage, source: None };
+        let permit = application.decide(&self.coordinator).await?;
+        connection.admit_with(Some(&signer.key));
         PUT.sift_headers(&mut parts.headers)?;
         self.check_object_acl(&permit, &parts.headers).await?;
         // What follows the file may be as long as what precedes it. The rest is the file itself.
@@ -98,19 +102,21 @@ impl Guard {
         Ok((operation, permit, Request::from_parts(parts, Body::empty())))
     }
 
-    async fn authenticate_form(&self, fields: &Fields) -> S3Result<(Arc<AccessKey>, PostPolicy)> {
+    async fn authenticate_form(&self, fields: &Fields) -> S3Result<(Signer, PostPolicy)> {
         let field = |name| fields.get(name).map(String::as_str).ok_or_else(permit::unsigned);
         let policy = field("policy")?;
-        let key = if let Ok(signature) = field("x-amz-signature") {
+        let token = field(TOKEN).ok();
+        let (signer, ()) = if let Ok(signature) = field("x-amz-signature") {
             let claim = sigv4::PolicyClaim::new(
                 [field("x-amz-algorithm")?, field("x-amz-credential")?, field("x-amz-date")?],
                 &self.config.region,
             )?;
-            let key = self.key(claim.access_key).await?;
-            claim.verify(policy, signature, &key.secret).map(|()| key)?
+            self.signer(claim.access_key, token, |secret| claim.verify(policy, signature, secret))
+                .await?
         } else if self.config.presigned_v2 {
-            let key = self.key(field("awsaccesskeyid")?).await?;
-            sigv2::verify(policy.as_bytes(), field("signature")?, &key.secret).map(|()| key)?
+            let verify =
+                |secret: &str| sigv2::verify(policy.as_bytes(), field("signature")?, secret);
+            self.signer(field("awsaccesskeyid")?, token, verify).await?
         } else {
             return Err(s3_error!(InvalidRequest, "sign the form with Signature Version 4"));
         };
@@ -122,7 +128,7 @@ impl Guard {
         } else if left.whole_seconds() > MAX_VALIDITY_S + MAX_SKEW_S {
             return Err(s3_error!(InvalidPolicyDocument, "a policy may last a week at most"));
         }
-        Ok((key, policy))
+        Ok((signer, policy))
     }
 
     async fn read_file(
@@ -222,7 +228,7 @@ fn into_headers(fields: Fields) -> S3Result<HeaderMap> {
     for (field, value) in fields {
         let invalid = || s3_error!(InvalidArgument, "the field {field:?} is malformed");
         let (name, value) = match field.as_str() {
-            "x-amz-algorithm" | "x-amz-credential" | "x-amz-date" => continue,
+            "x-amz-algorithm" | "x-amz-credential" | "x-amz-date" | TOKEN => continue,
             "acl" => (X_AMZ_ACL, value),
             "tagging" => (X_AMZ_TAGGING, tags_in(&value)?.to_query()),
             name if is_extension(name)

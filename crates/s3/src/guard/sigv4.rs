@@ -22,6 +22,7 @@ use crate::signing::{Chain, SigningKey, signs, wrong_signature};
 use crate::text::{self, hex};
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+const S3: &str = "s3";
 
 /// As many as a request may have.
 const MAX_SIGNED_HEADERS: usize = 100;
@@ -51,11 +52,25 @@ pub struct Claim<'a> {
     payload_hash: &'a str,
     /// How long a presigned URL lasts.
     validity_s: Option<i64>,
+    service: &'static str,
 }
 
 impl<'a> Claim<'a> {
     /// From the `Authorization` header.
     pub fn in_header(request: &'a Parts) -> S3Result<Self> {
+        Self::for_service(request, S3, text::header(&request.headers, X_AMZ_CONTENT_SHA256))
+    }
+
+    /// The same for STS, whose clients sign the hash of the body without sending it.
+    pub fn for_sts(request: &'a Parts, payload_hash: &'a str) -> S3Result<Self> {
+        Self::for_service(request, "sts", Some(payload_hash))
+    }
+
+    fn for_service(
+        request: &'a Parts,
+        service: &'static str,
+        payload_hash: Option<&'a str>,
+    ) -> S3Result<Self> {
         let header = |name| text::header(&request.headers, name);
         let fields = header(AUTHORIZATION).and_then(|value| value.strip_prefix(ALGORITHM));
         let fields = fields.ok_or_else(|| s3_error!(InvalidRequest, "sign with {ALGORITHM}"))?;
@@ -72,9 +87,10 @@ impl<'a> Claim<'a> {
             timestamp: (header(X_AMZ_DATE).map(Cow::from))
                 .or_else(|| header(DATE).map(as_timestamp))
                 .ok_or_else(|| s3_error!(AccessDenied, "send the header x-amz-date"))?,
-            payload_hash: header(X_AMZ_CONTENT_SHA256)
+            payload_hash: payload_hash
                 .ok_or_else(|| s3_error!(InvalidRequest, "send the header x-amz-content-sha256"))?,
             validity_s: None,
+            service,
         })
     }
 
@@ -105,6 +121,7 @@ impl<'a> Claim<'a> {
             signature,
             payload_hash: "UNSIGNED-PAYLOAD",
             validity_s: Some(validity_s),
+            service: S3,
         })
     }
 
@@ -127,7 +144,7 @@ impl<'a> Claim<'a> {
         let signed_s = parse_timestamp(&self.timestamp)
             .ok_or_else(|| s3_error!(AccessDenied, "write x-amz-date like 20300131T235959Z"))?;
         let day = &self.timestamp[..8];
-        if !is_scope(self.scope(), day, region) {
+        if !is_scope(self.scope(), day, region, self.service) {
             return Err(self.wrong_scope(day, region));
         }
         match (self.validity_s, now_s - signed_s) {
@@ -170,7 +187,8 @@ impl<'a> Claim<'a> {
             Some(_) => S3ErrorCode::AuthorizationQueryParametersError,
             None => S3ErrorCode::AuthorizationHeaderMalformed,
         };
-        let message = format!("the credential's scope must be {day}/{region}/s3/aws4_request");
+        let message =
+            format!("the credential's scope must be {day}/{region}/{}/aws4_request", self.service);
         let mut error = S3Error::with_message(code, message);
         let header = (X_AMZ_BUCKET_REGION, text::header_value(region.into()));
         error.set_headers(HeaderMap::from_iter([header]));
@@ -249,7 +267,7 @@ impl<'a> PolicyClaim<'a> {
     pub fn new([algorithm, credential, timestamp]: [&'a str; 3], region: &str) -> S3Result<Self> {
         let (access_key, scope) = credential.split_once('/').unwrap_or_default();
         let day = parse_timestamp(timestamp).and(timestamp.get(..8)).unwrap_or("DAY");
-        if algorithm != ALGORITHM || !is_scope(scope, day, region) {
+        if algorithm != ALGORITHM || !is_scope(scope, day, region, S3) {
             return Err(s3_error!(
                 InvalidArgument,
                 "sign with {ALGORITHM} for {day}/{region}/s3/aws4_request"
@@ -267,8 +285,8 @@ impl<'a> PolicyClaim<'a> {
     }
 }
 
-fn is_scope(scope: &str, day: &str, region: &str) -> bool {
-    scope.split('/').eq([day, region, "s3", "aws4_request"])
+fn is_scope(scope: &str, day: &str, region: &str, service: &str) -> bool {
+    scope.split('/').eq([day, region, service, "aws4_request"])
 }
 
 fn derive_key(secret: &str, scope: &str) -> SigningKey {

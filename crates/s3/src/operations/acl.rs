@@ -1,7 +1,7 @@
 //! The two ACLs that a bucket can have, and its objects with it: `private` and `public-read`.
 
 use cairn_cluster::{Address, ByteRange, Error};
-use cairn_map::{Right, Setting};
+use cairn_map::{Public, Right, Setting};
 use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -32,7 +32,7 @@ impl Operations {
             (None, Some(policy)) => spells_public(policy)?,
             _ => return Err(not_one_acl()),
         };
-        self.configure(permit(&request.extensions), Setting::PublicRead(public_read)).await
+        self.configure(permit(&request.extensions), Setting::PublicRead(public_read.into())).await
     }
 
     pub(super) async fn get_object_acl(
@@ -79,7 +79,7 @@ impl Operations {
         add_id(&mut headers, id_of_read(bucket, found.version_id));
         let map = self.coordinator.current_map().await.or_s3_error()?;
         let bucket = map.bucket(bucket.id).ok_or(Error::NoSuchBucket).or_s3_error()?;
-        Ok((bucket.allows(None, Right::Read), headers))
+        Ok((bucket.settings.public_read != Public::No, headers))
     }
 }
 

@@ -75,7 +75,7 @@ impl Operations {
             Some(found)
                 if region == UNNAMED_REGION
                     && found.allows(Some(key), Right::Owner)
-                    && found.allows(None, Right::Read) == public_read
+                    && found.settings.public_read == public_read.into()
                     && grouping_depth.is_none_or(|depth| depth == found.grouping_depth) => {}
             _ => drop(created.or_s3_error()?),
         }
@@ -124,7 +124,7 @@ impl Operations {
         let (map, signer) = (self.coordinator.node().map(), permit(&request.extensions).key());
         let key = key_in(&map, &signer.id)?;
         found.retain(|bucket| {
-            key.right_on(bucket).is_some()
+            (key.right_on(bucket).is_some() || bucket.prefix_grants.contains_key(&key.id))
                 && bucket.name.starts_with(prefix.as_deref().unwrap_or_default())
                 && continuation_token.as_deref().is_none_or(|after| *bucket.name > *after)
                 && bucket_region.as_ref().is_none_or(|wanted| wanted == region)

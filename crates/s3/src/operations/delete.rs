@@ -115,6 +115,7 @@ impl Operations {
         asked: Address<'_>,
         precondition: &Precondition,
     ) -> Outcome {
+        permit.check_deletion(&self.coordinator, asked)?;
         let (bucket, address) = (permit.bucket(), self.address_to_change(permit, asked).await?);
         let Address { name, version_id } = address;
         let sender = self.spare_history(permit, name).await?;

@@ -194,7 +194,14 @@ mod tests {
     fn a_key_that_creates_and_removes_buckets_is_stopped_until_it_is_allowed_again() {
         let mut map = Map::new(ClusterId(1), (2, 3));
         let (id, secret, name) = ("greedy".into(), "secret".into(), String::new());
-        let key = AccessKey { id, secret, name, all_buckets: None, creates_buckets: true };
+        let key = AccessKey {
+            id,
+            secret,
+            name,
+            all_buckets: None,
+            creates_buckets: true,
+            expires_s: None,
+        };
         map.apply(&[Change::PutAccessKey(key)]).unwrap();
         let access =
             BucketAccess { public_read: false, grants: [("greedy".into(), Right::Owner)].into() };

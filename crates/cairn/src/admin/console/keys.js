@@ -7,9 +7,11 @@ let buckets = [];
 
 export function showKeys(status) {
   buckets = status.buckets;
-  const rows = status.keys.map(({ id, name, creates_buckets, rights }) => {
-    const may = Object.entries(rights).map(([bucket, right]) => `${right} on ${bucket}`);
+  const rows = status.keys.map(({ id, name, creates_buckets, rights, prefixes, expires }) => {
+    const part = (bucket) => (Object.hasOwn(prefixes, bucket) ? ` under ${prefixes[bucket].join(" and ")}` : "");
+    const may = Object.entries(rights).map(([bucket, right]) => `${right} on ${bucket}${part(bucket)}`);
     if (creates_buckets) may.push("creates buckets");
+    if (expires) may.push(`until ${expires}`);
     return element("tr", {}, ...[name, id, may.join(", ") || "none"].map((text) => element("td", {}, text)));
   });
   const [shown, fresh] = [find("#keys tbody"), element("tbody", {}, ...rows)];

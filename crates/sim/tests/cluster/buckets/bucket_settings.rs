@@ -17,7 +17,7 @@ fn long_tags(byte: u8) -> Bytes {
 }
 
 fn open_to_all() -> Settings {
-    Settings { public_read: true, cors: "anybody".into(), ..only_tags(long_tags(1)) }
+    Settings { public_read: true.into(), cors: "anybody".into(), ..only_tags(long_tags(1)) }
 }
 
 fn only_tags(tags: Bytes) -> Settings {

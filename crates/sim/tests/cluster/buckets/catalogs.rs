@@ -204,6 +204,7 @@ async fn revoke_after_a_backup(stage: &Stage) -> Backup {
         name: "backups".into(),
         all_buckets: None,
         creates_buckets: false,
+        expires_s: None,
     };
     reshape(stage, Change::PutAccessKey(key)).await;
     let backup = Backup::of(stage).await;
@@ -298,7 +299,7 @@ async fn set_privileges(stage: &Stage, bucket: &Bucket, on: bool) {
     reshape(stage, grant(Grant::Creation(on))).await;
     let set = stage.machine(WRITER);
     let set = set.perform(async move |host| {
-        host.coordinator().configure(bucket, Setting::PublicRead(on)).await?;
+        host.coordinator().configure(bucket, Setting::PublicRead(on.into())).await?;
         host.coordinator()
             .configure(bucket, Setting::Cors(if on { "anybody" } else { "few" }.into()))
             .await
@@ -314,7 +315,7 @@ async fn privileges(stage: &Stage) -> Option<Vec<&'static str>> {
             bucket.allows(Some(key), Right::Owner),
             key.all_buckets.is_some(),
             key.creates_buckets,
-            bucket.settings.public_read,
+            bucket.allows(None, Right::Read),
             bucket.settings.cors == "anybody",
         ];
         Ok::<_, ()>(PRIVILEGES.into_iter().zip(held).filter(|it| it.1).map(|it| it.0).collect())
@@ -336,7 +337,8 @@ async fn expect_privileges(stage: &Stage, expected: &[&str]) -> Played {
 
 async fn give_privileges(stage: &Stage) -> Arc<Bucket> {
     let (id, secret, name) = ("app".into(), "secret".into(), "app".into());
-    let key = AccessKey { id, secret, name, all_buckets: None, creates_buckets: false };
+    let key =
+        AccessKey { id, secret, name, all_buckets: None, creates_buckets: false, expires_s: None };
     reshape(stage, Change::PutAccessKey(key)).await;
     let bucket = create(stage).await;
     set_privileges(stage, &bucket, true).await;
@@ -497,7 +499,7 @@ fn a_removed_bucket_comes_back_private_and_in_doubt_though_its_recovered_name_is
         backup.rebuild(&stage).await?;
         stage.until_whole().await?;
         let back = stage.map().bucket(bucket.id).expect("it is back").clone();
-        assert!(back.in_doubt && back.grants.is_empty() && !back.settings.public_read);
+        assert!(back.in_doubt && back.grants.is_empty() && !back.allows(None, Right::Read));
         Ok(())
     });
 }
@@ -808,7 +810,7 @@ fn what_a_disk_revives_after_a_long_absence_is_shown_to_nobody_and_can_be_remove
 async fn expect_only_errors_and_remove(stage: &Stage, bucket: BucketId, reviver: NodeId) -> Played {
     let back = stage.map().bucket(bucket).expect("it is back").clone();
     assert_eq!(find(stage, READER).await, Err(Error::NoSuchBucket));
-    assert!(back.grants.is_empty() && !back.settings.public_read);
+    assert!(back.grants.is_empty() && !back.allows(None, Right::Read));
     let client = stage.client(READER).in_bucket(back);
     assert_eq!(client.get(KEY).await, Err(Error::PossiblyStale));
     assert_eq!(client.get_tags(KEY).await, Err(Error::PossiblyStale));

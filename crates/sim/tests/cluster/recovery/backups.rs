@@ -53,7 +53,7 @@ async fn remove_a_bucket(stage: &Stage) -> Result<(Arc<Bucket>, Value, [Image; 3
     let value = client.put(KEY, 100).await.expect("all is well");
     let (id, writer) = (bucket.id, stage.machine(WRITER));
     let opened = writer.perform(async move |host| {
-        host.coordinator().configure(id, Setting::PublicRead(true)).await?;
+        host.coordinator().configure(id, Setting::PublicRead(true.into())).await?;
         host.coordinator().configure(id, Setting::Tags("kept".into())).await?;
         host.coordinator().configure(id, Setting::Cors("anybody".into())).await
     });

@@ -802,8 +802,14 @@ fn a_withdrawn_right_does_not_return_with_a_restored_registry() {
             made.await.expect("it runs").expect("all is well");
         };
         let (id, secret, name) = ("reader".into(), "secret".into(), "backups".into());
-        let key =
-            AccessKey { id, secret, name, all_buckets: Some(Right::Read), creates_buckets: false };
+        let key = AccessKey {
+            id,
+            secret,
+            name,
+            all_buckets: Some(Right::Read),
+            creates_buckets: false,
+            expires_s: None,
+        };
         reshape(Change::PutAccessKey(key)).await;
         let backup = Backup::with_drives_of(&stage, &[]).await;
         reshape(Change::Grant { id: "reader".into(), grant: Grant::AllBuckets(None) }).await;

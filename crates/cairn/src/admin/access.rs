@@ -1,0 +1,100 @@
+//! Keys and rights, as an operator gives and sees them.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use cairn_map::{AccessKey, BucketId, Grant, Map, PrefixRight, Right};
+
+use super::api::{ALL_BUCKETS, KeyStatus, Secret};
+
+/// Of one grant. Every node holds them.
+const MAX_PREFIX_BYTES: usize = 4096;
+const MAX_KEY_LIFE: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+
+/// When a key ends that is to last for `time` from now.
+pub fn expiry(time: &Option<String>) -> Result<Option<i64>> {
+    let Some(time) = time else { return Ok(None) };
+    let life = cairn_units::duration(time).map_err(|why| anyhow!(why))?;
+    ensure!(
+        (Duration::from_secs(1)..MAX_KEY_LIFE).contains(&life),
+        "a key must last from 1s to 99y"
+    );
+    Ok(Some((SystemTime::now().duration_since(UNIX_EPOCH)? + life).as_secs().try_into()?))
+}
+
+pub fn imported(
+    name: &str,
+    id: &str,
+    Secret(secret): &Secret,
+    time: &Option<String>,
+) -> Result<AccessKey> {
+    ensure!(
+        (3..=128).contains(&id.len())
+            && id.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it)),
+        "a key's id is 3 to 128 letters, digits, dots, dashes or underscores"
+    );
+    ensure!(
+        (8..=128).contains(&secret.len()) && secret.bytes().all(|it| it.is_ascii_graphic()),
+        "a key's secret is 8 to 128 visible ASCII characters, with nothing else in its file"
+    );
+    let (id, secret, name) = (id.into(), secret.clone(), name.into());
+    Ok(AccessKey { id, secret, name, expires_s: expiry(time)?, ..AccessKey::default() })
+}
+
+pub fn bucket_id(map: &Map, name: &str) -> Result<BucketId> {
+    let found = map.bucket_named(name).map(|it| it.id);
+    found
+        .with_context(|| format!("no bucket is called {name}; create it first, with any S3 client"))
+}
+
+pub fn right_on(map: &Map, bucket: &str, right: Option<Right>) -> Result<Grant> {
+    Ok(match bucket {
+        ALL_BUCKETS => Grant::AllBuckets(right),
+        _ => Grant::Bucket(bucket_id(map, bucket)?, right),
+    })
+}
+
+pub fn right_on_prefixes(
+    map: &Map,
+    bucket: &str,
+    right: Right,
+    prefixes: &[String],
+) -> Result<Grant> {
+    ensure!(bucket != ALL_BUCKETS, "a prefix is in one bucket; name that");
+    ensure!(right != Right::Owner, "an owner has a whole bucket; grant read or write on a prefix");
+    ensure!(
+        prefixes.iter().all(|it| !it.is_empty() && !it.ends_with('*')),
+        "write a prefix as the names begin, like users/7/, with no * after it"
+    );
+    ensure!(
+        prefixes.iter().map(String::len).sum::<usize>() <= MAX_PREFIX_BYTES,
+        "a grant's prefixes may have {MAX_PREFIX_BYTES} bytes in all; for more, use temporary credentials"
+    );
+    Ok(Grant::Prefixes(bucket_id(map, bucket)?, PrefixRight { right, prefixes: prefixes.into() }))
+}
+
+pub fn key_statuses(map: &Map) -> Vec<KeyStatus> {
+    let date =
+        |s: i64| humantime::format_rfc3339(UNIX_EPOCH + Duration::from_secs(s.unsigned_abs()));
+    let status = |key: &AccessKey| KeyStatus {
+        id: key.id.clone(),
+        name: key.name.clone(),
+        creates_buckets: key.creates_buckets,
+        rights: key.all_buckets.map(|right| (ALL_BUCKETS.into(), right)).into_iter().collect(),
+        prefixes: BTreeMap::new(),
+        expires: key.expires_s.map(|it| date(it).to_string()),
+    };
+    let mut keys: BTreeMap<_, _> = map.access_keys().map(|key| (&key.id, status(key))).collect();
+    for bucket in map.buckets() {
+        let whole = bucket.grants.iter().map(|(id, &right)| (id, right, None));
+        let parts = bucket.prefix_grants.iter().map(|(id, it)| (id, it.right, Some(&it.prefixes)));
+        for (id, right, prefixes) in whole.chain(parts) {
+            if let Some(key) = keys.get_mut(id) {
+                key.rights.insert(bucket.name.clone(), right);
+                key.prefixes.extend(prefixes.map(|it| (bucket.name.clone(), it.clone())));
+            }
+        }
+    }
+    keys.into_values().collect()
+}

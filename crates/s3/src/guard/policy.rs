@@ -1,0 +1,158 @@
+//! The policy that may narrow temporary credentials: the part of IAM's language that is about names.
+//!
+//! What is not understood is refused, as to pass over it could allow more than its writer meant.
+
+use std::collections::BTreeMap;
+
+use s3s::{S3Error, S3ErrorCode, S3Result};
+use serde::{Deserialize, Serialize};
+use wildmatch::WildMatch;
+
+use super::usage::{Subject, Usage};
+
+/// As in AWS. A token holds its policy, and must fit into a request's head.
+const MAX_POLICY_BYTES: usize = 2048;
+const ARN: &str = "arn:aws:s3:::";
+
+#[derive(Serialize, Deserialize)]
+pub struct Policy(Vec<Statement>);
+
+/// Patterns have `*` and `?`.
+#[derive(Serialize, Deserialize)]
+struct Statement {
+    effect: Effect,
+    /// In lower case, without `s3:`.
+    actions: Vec<String>,
+    /// `BUCKET` or `BUCKET/NAME`.
+    resources: Vec<String>,
+    /// Each must hold of a listing's prefix.
+    conditions: Vec<(Comparison, Vec<String>)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Effect {
+    Allow,
+    Deny,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Comparison {
+    StringEquals,
+    StringLike,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "PascalCase")]
+struct WrittenPolicy {
+    #[serde(rename = "Version")]
+    _version: Option<String>,
+    #[serde(rename = "Id")]
+    _id: Option<String>,
+    statement: List<serde_json::Value>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "PascalCase")]
+struct WrittenStatement {
+    #[serde(rename = "Sid")]
+    _sid: Option<String>,
+    effect: Effect,
+    action: List<String>,
+    resource: List<String>,
+    #[serde(default)]
+    condition: BTreeMap<Comparison, Compared>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Compared {
+    #[serde(rename = "s3:prefix")]
+    prefix: List<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "write a string, or a list of them")]
+enum List<T> {
+    Many(Vec<T>),
+    One(T),
+}
+
+impl<T> List<T> {
+    fn into_vec(self) -> Vec<T> {
+        match self {
+            Self::Many(all) => all,
+            Self::One(one) => vec![one],
+        }
+    }
+}
+
+impl Policy {
+    pub fn parse(json: &str) -> S3Result<Self> {
+        if json.len() > MAX_POLICY_BYTES {
+            return Err(malformed(format!("it may have {MAX_POLICY_BYTES} bytes at most")));
+        }
+        let written: WrittenPolicy = serde_json::from_str(json).map_err(malformed)?;
+        let parse = |it| Statement::new(serde_json::from_value(it).map_err(malformed)?);
+        written.statement.into_vec().into_iter().map(parse).collect::<S3Result<_>>().map(Self)
+    }
+
+    pub fn allows(&self, bucket: &str, usage: &Usage) -> bool {
+        let (resource, prefix) = match &usage.subject {
+            Subject::Bucket => (bucket.to_owned(), None),
+            Subject::Listing(prefix) => (bucket.to_owned(), Some(prefix.as_str())),
+            Subject::Object(name) => (format!("{bucket}/{name}"), None),
+        };
+        let about_it = Vec::from_iter(self.0.iter().filter(|it| it.covers(&resource, prefix)));
+        usage.actions.iter().map(|action| action.to_ascii_lowercase()).all(|action| {
+            let has = |effect| {
+                about_it.iter().any(|it| it.effect == effect && is_like(&it.actions, &action))
+            };
+            has(Effect::Allow) && !has(Effect::Deny)
+        })
+    }
+}
+
+impl Statement {
+    fn new(written: WrittenStatement) -> S3Result<Self> {
+        let without = |start: &str, text: String| match text.strip_prefix(start) {
+            Some(rest) => Ok(rest.to_owned()),
+            None if text == "*" => Ok(text),
+            None => Err(malformed(format!("{text:?} must be * or begin with {start}"))),
+        };
+        let actions = written.action.into_vec().into_iter().map(|it| it.to_ascii_lowercase());
+        let resources = written.resource.into_vec().into_iter();
+        let conditions = written.condition.into_iter();
+        let statement = Self {
+            effect: written.effect,
+            actions: actions.map(|it| without("s3:", it)).collect::<S3Result<_>>()?,
+            resources: resources.map(|it| without(ARN, it)).collect::<S3Result<_>>()?,
+            conditions: conditions.map(|(how, with)| (how, with.prefix.into_vec())).collect(),
+        };
+        let prefixes = statement.conditions.iter().flat_map(|(_, prefixes)| prefixes);
+        match statement.resources.iter().chain(prefixes).any(|it| it.contains("${")) {
+            true => Err(malformed("variables are not implemented; write their values")),
+            false => Ok(statement),
+        }
+    }
+
+    fn covers(&self, resource: &str, prefix: Option<&str>) -> bool {
+        let holds = |(comparison, values): &(Comparison, Vec<String>)| {
+            prefix.is_some_and(|prefix| match comparison {
+                Comparison::StringEquals => values.iter().any(|it| it == prefix),
+                Comparison::StringLike => is_like(values, prefix),
+            })
+        };
+        is_like(&self.resources, resource) && self.conditions.iter().all(holds)
+    }
+}
+
+fn is_like(patterns: &[String], text: &str) -> bool {
+    patterns.iter().any(|pattern| WildMatch::new(pattern).matches(text))
+}
+
+fn malformed(why: impl std::fmt::Display) -> S3Error {
+    let code = S3ErrorCode::Custom("MalformedPolicyDocument".into());
+    let mut error = S3Error::with_message(code, format!("the policy cannot be used: {why}"));
+    error.set_status_code(hyper::StatusCode::BAD_REQUEST);
+    error
+}

@@ -1,0 +1,175 @@
+//! Temporary credentials, and STS's `AssumeRole`, which makes them.
+//!
+//! Nothing is stored. The token says what they are, and their secret is an HMAC of the token under the
+//! secret of the key that asked. So a changed token signs nothing, and all end with that key.
+
+use std::sync::Arc;
+
+use base64_simd::URL_SAFE_NO_PAD as BASE64;
+use cairn_map::AccessKey;
+use hmac::Mac;
+use hyper::body::Incoming;
+use hyper::header::AUTHORIZATION;
+use s3s::dto::TimestampFormat;
+use s3s::{HttpResponse, S3Result, s3_error};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::permit::{self, Signer};
+use super::policy::Policy;
+use super::query::Query;
+use super::{Guard, Head, now_s, sigv4};
+use crate::clients::Connection;
+use crate::operations::xml_answer_in;
+use crate::signing::SigningKey;
+use crate::{payload, text};
+
+/// The header, parameter or field that carries a token.
+pub const TOKEN: &str = "x-amz-security-token";
+
+const NAMESPACE: &str = "https://sts.amazonaws.com/doc/2011-06-15/";
+/// Room for the longest policy, percent-encoded.
+const MAX_REQUEST_BYTES: usize = 8 << 10;
+const DEFAULT_LIFE_S: i64 = 3600;
+const MAX_LIFE_S: i64 = 12 * 3600;
+const MAX_NAME_BYTES: usize = 64;
+/// There are no roles, so `RoleArn` means nothing.
+const PARAMETERS: [&str; 6] =
+    ["Action", "DurationSeconds", "Policy", "RoleArn", "RoleSessionName", "Version"];
+
+#[derive(Serialize, Deserialize)]
+pub struct Session {
+    parent: String,
+    /// The asker's word for whose it is.
+    pub name: String,
+    expires_s: i64,
+    pub policy: Option<Policy>,
+    nonce: u64,
+}
+
+impl Session {
+    pub fn check_time(&self) -> S3Result<()> {
+        match now_s() < self.expires_s {
+            true => Ok(()),
+            false => Err(s3_error!(ExpiredToken, "these credentials have expired; get new ones")),
+        }
+    }
+
+    fn asked_for(form: &Query, parent: &AccessKey) -> S3Result<Self> {
+        if form.get("Action") != Some("AssumeRole") {
+            return Err(s3_error!(NotImplemented, "of STS, only AssumeRole is implemented"));
+        }
+        let is_single = |name| form.iter().filter(|it| it.0 == name).count() == 1;
+        if let Some((name, _)) =
+            form.iter().find(|it| !PARAMETERS.contains(&it.0) || !is_single(it.0))
+        {
+            return Err(s3_error!(InvalidArgument, "{name:?} is repeated, or not implemented"));
+        }
+        let Ok(life_s @ 1..=MAX_LIFE_S) =
+            form.get("DurationSeconds").map_or(Ok(DEFAULT_LIFE_S), str::parse)
+        else {
+            return Err(s3_error!(InvalidArgument, "DurationSeconds must be 1 to {MAX_LIFE_S}"));
+        };
+        let name = form.get("RoleSessionName").unwrap_or_default();
+        if name.len() > MAX_NAME_BYTES {
+            return Err(s3_error!(
+                InvalidArgument,
+                "RoleSessionName may have {MAX_NAME_BYTES} bytes"
+            ));
+        }
+        Ok(Self {
+            parent: parent.id.clone(),
+            name: name.into(),
+            expires_s: (now_s() + life_s).min(parent.expires_s.unwrap_or(i64::MAX)),
+            policy: form.get("Policy").map(Policy::parse).transpose()?,
+            nonce: rand::random(),
+        })
+    }
+}
+
+fn id_of(token: &str) -> String {
+    let digest = text::hex(&Sha256::digest(token).into());
+    format!("CT{}", String::from_utf8_lossy(&digest[..18]).to_uppercase())
+}
+
+fn secret_of(token: &str, parent: &AccessKey) -> String {
+    let key = SigningKey::new_from_slice(format!("session {}", parent.secret).as_bytes());
+    let digest = key.expect("HMAC takes any key").chain_update(token).finalize().into_bytes();
+    BASE64.encode_to_string(&digest[..30])
+}
+
+impl Guard {
+    /// Who a request says that it is from, if `verify` finds that it was signed with their secret.
+    pub(super) async fn signer<T>(
+        &self,
+        id: &str,
+        token: Option<&str>,
+        verify: impl FnOnce(&str) -> S3Result<T>,
+    ) -> S3Result<(Signer, T)> {
+        // Some clients send an empty one with a lasting key.
+        let Some(token) = token.filter(|it| !it.is_empty()) else {
+            let key = self.key(id).await?;
+            return verify(&key.secret).map(|verified| (Signer { key, session: None }, verified));
+        };
+        let bytes = BASE64.decode_to_vec(token).ok().filter(|_| id == id_of(token));
+        let session: Session =
+            (bytes.and_then(|it| postcard::from_bytes(&it).ok())).ok_or_else(|| {
+                s3_error!(InvalidToken, "the token does not belong to this access key")
+            })?;
+        let key = self.key(&session.parent).await?;
+        let verified = verify(&secret_of(token, &key))?;
+        session.check_time()?;
+        Ok((Signer { key, session: Some(Arc::new(session)) }, verified))
+    }
+
+    /// Answers a request to STS. Sets `signer` once that is known.
+    pub async fn assume_role(
+        &self,
+        head: &Head,
+        body: Incoming,
+        connection: &Arc<Connection>,
+        signer: &mut Option<Signer>,
+    ) -> S3Result<HttpResponse> {
+        if !head.parts.headers.contains_key(AUTHORIZATION) {
+            return Err(permit::unsigned());
+        }
+        let body =
+            http_body_util::BodyExt::collect(http_body_util::Limited::new(body, MAX_REQUEST_BYTES));
+        let body = tokio::time::timeout(self.config.stall_timeout(), body).await;
+        let body = (body.map_err(|_| payload::stalled())?)
+            .map_err(|_| {
+                s3_error!(MaxMessageLengthExceeded, "the request is too long, or cut short")
+            })?
+            .to_bytes();
+        let hash = text::hex(&Sha256::digest(&body).into());
+        let hash = String::from_utf8_lossy(&hash);
+        let authenticate = async {
+            let claim = sigv4::Claim::for_sts(&head.parts, &hash)?;
+            claim.check(&self.config.region, now_s())?;
+            let verify = |secret: &str| claim.verify(&head.query, secret, &self.signing_keys);
+            self.signer(claim.access_key(), head.token(), verify).await
+        };
+        let (found, _) = authenticate.await.inspect_err(|error| self.report(error, connection))?;
+        let Signer { key, session: None } = signer.insert(found) else {
+            return Err(s3_error!(AccessDenied, "temporary credentials cannot make others"));
+        };
+        connection.admit_with(Some(key));
+
+        let query = head.parts.uri.query().unwrap_or_default();
+        let form = Query::parse(&format!("{query}&{}", String::from_utf8_lossy(&body)))?;
+        let session = Session::asked_for(&form, key)?;
+        let token = BASE64
+            .encode_to_string(postcard::to_stdvec(&session).expect("plain data always encodes"));
+        let expiration = text::timestamp(session.expires_s.unsigned_abs() * 1000);
+        Ok(xml_answer_in(NAMESPACE, "AssumeRoleResponse", |xml| {
+            xml.element("AssumeRoleResult", |xml| {
+                xml.element("Credentials", |xml| {
+                    xml.content("AccessKeyId", &id_of(&token))?;
+                    xml.content("SecretAccessKey", &secret_of(&token, key))?;
+                    xml.content("SessionToken", &token)?;
+                    xml.timestamp("Expiration", &expiration, TimestampFormat::DateTime)
+                })
+            })
+        }))
+    }
+}
