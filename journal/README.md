@@ -162,6 +162,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [One copy stays readable](one-copy-stays-readable.md) | A member with no mark answers alone, once the registry confirms it. Disks learn from their peers what is committed, and not from the floor. |
 | [Attacking reads from one copy](attacking-lone-reads.md) | Nodes in reach are heard, one node checks etcd for all, and a setting chooses errors. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
+| [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
 | [Three rare seeds](three-rare-seeds.md) | One was the store's fault, one the oracle's and one the checker's. |
 | [Setting up, and the console](setting-up-and-the-console.md) | `--set` edits files in place, certificates follow their files, and the node decides what is red. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |

@@ -9,13 +9,13 @@ use std::mem::replace;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Privilege, Versioning};
+use crate::{BucketId, Privilege, Public, Versioning};
 
 /// One setting, with a value.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Setting {
     /// See [`Settings::public_read`].
-    PublicRead(crate::Public),
+    PublicRead(Public),
     /// See [`Settings::cors`].
     Cors(Bytes),
     /// See [`Settings::tags`].
@@ -74,7 +74,7 @@ pub struct Settings {
     ///
     /// Off by default, as it shows the bucket to everybody. Turn it on to publish objects without
     /// signing URLs. See `journal/who-may-do-what.md`.
-    pub public_read: crate::Public,
+    pub public_read: Public,
     /// Its rules for browsers, as the frontend encodes them. Empty if it has none.
     pub cors: Bytes,
     /// Its tags, likewise.
@@ -129,7 +129,8 @@ mod tests {
     fn setting() -> impl Strategy<Value = Setting> {
         let value = || prop::sample::select(&["", "a", "b"][..]).prop_map(Bytes::from);
         prop_oneof![
-            any::<bool>().prop_map(Setting::PublicRead),
+            proptest::sample::select(&[Public::No, Public::Unlisted, Public::Listed][..])
+                .prop_map(Setting::PublicRead),
             value().prop_map(Setting::Cors),
             value().prop_map(Setting::Tags),
             prop::sample::select(&[Versioning::Enabled, Versioning::Suspended][..])

@@ -110,7 +110,8 @@ fn size(bytes: u64) -> Option<Value> {
 fn time(duration: Duration) -> Option<Value> {
     let units = [(86_400_000, "d"), (3_600_000, "h"), (60_000, "min"), (1000, "s"), (1, "ms")];
     let ms = duration.as_millis();
-    let (unit_ms, unit) = units.into_iter().find(|(unit_ms, _)| ms.max(1) % unit_ms == 0)?;
+    let (unit_ms, unit) =
+        units.into_iter().find(|(unit_ms, _)| ms.max(1).is_multiple_of(*unit_ms))?;
     plain(format!("{}{unit}", ms / unit_ms))
 }
 

@@ -101,7 +101,12 @@ fn a_grant_that_was_abandoned_at_a_paused_node_does_not_follow_a_withdrawal() {
     let made = cluster.admin(&["create-key", "guest", "--json"]).unwrap();
     let key = serde_json::from_str::<Done>(&made).unwrap().key.unwrap();
     let (id, bucket) = (key.id.clone(), String::from("photos"));
-    let grant = Command::Grant { id: id.clone(), right: Right::Read, bucket: bucket.clone() };
+    let grant = Command::Grant {
+        id: id.clone(),
+        right: Right::Read,
+        bucket: bucket.clone(),
+        prefix: vec![],
+    };
     let Manifest { nodes, admin_token, .. } = &cluster.manifest;
 
     let mut stream = TcpStream::connect(nodes[0].admin.trim_start_matches("http://")).unwrap();
