@@ -8,14 +8,14 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use aws_lc_rs::hmac;
 use cairn_map::Bucket;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 const TICKET_LIFE_S: u64 = 600;
 
 #[derive(Clone)]
 pub struct Tickets(hmac::Key);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub struct Ticket {
     pub bucket: String,
     /// The name may pass to another owner.
@@ -23,13 +23,15 @@ pub struct Ticket {
     pub key: String,
     pub version: Option<String>,
     expires: u64,
-    #[serde(skip_serializing)]
     signature: String,
 }
 
 impl Ticket {
     fn signed(&self) -> Vec<u8> {
-        serde_json::to_vec(&("download", self)).expect("plain data always encodes")
+        let Self { bucket, bucket_id, key, version, expires, signature: _ } = self;
+        let object = serde_json::json!(["download", bucket, bucket_id, key, expires]);
+        let version = version.iter().map(|id| format!("@{id}"));
+        String::from_iter([object.to_string()].into_iter().chain(version)).into()
     }
 }
 

@@ -268,7 +268,7 @@ class EveryAdminOperation(Test):
     def test_every_path_needs_the_token(self):
         self.assertIn("/v1/commands", self.paths)
         for path in self.paths:
-            target = f"{path}?bucket={self.bucket}&key=key&prefix="
+            target = f"{path}?bucket={self.bucket}&key=key&prefix=&node=n1"
             for method in "GET", "HEAD", "PUT", "POST", "DELETE", "OPTIONS":
                 for authorization in self.credentials:
                     self.assertEqual(ask_admin(method, target, authorization).status, 401, path)
