@@ -182,13 +182,12 @@ def drain_a_node(page):
 
 
 def fill_the_disks(page):
-    body, nth = os.urandom(1 << 20), 0
+    body, names = os.urandom(1 << 20), map(str, range(1000))
     while (room := status(page)["room"])["used_bytes"] < 0.91 * room["capacity_bytes"]:
-        assert "are full" not in put(page, "open", f"{(nth := nth + 1)}", body).text()
+        assert "are full" not in put(page, "open", next(names), body).text()
     expect(page.locator("#verdict")).to_contain_text("3 disks are nearly full")
     expect(page.locator("#verdict")).to_have_class("warn")
-    while "are full" not in put(page, "open", f"{(nth := nth + 1)}", body).text():
-        assert nth < 1000
+    assert any("are full" in put(page, "open", name, body).text() for name in names)
     expect(page.locator("#verdict")).to_contain_text("are on full disks")
     expect(page.locator("#verdict")).to_have_class("bad")
 
