@@ -1,5 +1,6 @@
 //! `cargo xtask full-disks`: the scenario `platter` several times, on clusters side by side.
 
+use std::fmt;
 use std::fs::File;
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
@@ -8,24 +9,36 @@ use anyhow::{Result, ensure};
 
 use crate::store::{build_cairn, cores, pinned};
 
+/// Each target for full hard disks, first at the rate that must hold, and then at the one aimed for.
+const TARGETS: [&str; 6] = [
+    "--rate 142,180",
+    "--rate 142,180 --write-cache on",
+    "--rate 200,300 --cache-percent 0.5 --flash-percent 8",
+    "--rate 142,200 --cache-percent 0.5 --flash-percent 8 --load-options=--popularity=uniform",
+    "--rate 142 --cache-percent 0.5 --flash-percent 8 --nodes 12 --disk-gib 4 --kill",
+    "--rate 142 --restart --settle-seconds 120 --surge 360",
+];
+
 #[derive(clap::Args)]
 pub struct FullDisks {
-    /// Options of `cargo xtask bench platter`, for one of up to eight clusters that run at once.
-    /// Each needs 25 GiB of memory, and should have eight cores.
+    /// Options of `cargo xtask bench platter`, for one cluster. Give it once for each.
     #[arg(
         long = "cluster",
         value_name = "OPTIONS",
-        default_values = ["--write-cache off", "--write-cache on"],
+        default_values = TARGETS,
         allow_hyphen_values = true
     )]
     clusters: Vec<String>,
+    /// How many run side by side. Three disks need 25 GiB of memory, and should have eight cores.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=8))]
+    at_once: u8,
     /// Each is on fresh clusters, with new data.
     #[arg(long, default_value_t = 3)]
     runs: u32,
     /// Holds each run's log and JSON reports.
     #[arg(long, default_value = "target/full-disks")]
     dir: PathBuf,
-    /// Each cluster has a hundred ports, from here on.
+    /// Each running cluster has a hundred ports, from here on.
     #[arg(long, default_value_t = 9000)]
     port: usize,
     /// Options for all of the clusters.
@@ -35,29 +48,87 @@ pub struct FullDisks {
 
 impl FullDisks {
     pub fn run(&self) -> Result<()> {
-        ensure!(self.clusters.len() <= 8, "give --cluster at most eight times");
         let cairn = build_cairn()?;
-        let mut all_ended_well = true;
+        let (mut all_ended_well, mut table) = (true, Table::default());
+        let clusters = Vec::from_iter(self.clusters.iter().enumerate());
         for run in 1..=self.runs {
-            let start = |(nth, options): (usize, &String)| {
-                let dir = self.dir.join(format!("run{run}-cluster{}", nth + 1));
-                std::fs::create_dir_all(&dir)?;
-                let eighths = 8 / self.clusters.len();
-                let cores = cores(nth * eighths..(nth + 1) * eighths)?;
-                let mut bench = pinned(&cores, std::env::current_exe()?);
-                bench.args(["bench", "platter", "--port", &(self.port + 100 * nth).to_string()]);
-                bench.arg("--build").arg(&cairn).arg("--dir").arg(&dir);
-                bench.args(&self.options).args(options.split_whitespace());
-                Ok(bench.stdout(Stdio::piped()).stderr(File::create(dir.join("log"))?).spawn()?)
-            };
-            let started: Vec<Result<Child>> = self.clusters.iter().enumerate().map(start).collect();
-            for (bench, options) in started.into_iter().zip(&self.clusters) {
-                let output = bench?.wait_with_output()?;
-                all_ended_well &= output.status.success();
-                println!("Run {run}, `{options}`:\n\n{}", String::from_utf8(output.stdout)?);
+            for wave in clusters.chunks(self.at_once.into()) {
+                let start = |(place, &(nth, options)): (usize, &(usize, &String))| {
+                    let dir = self.dir.join(format!("run{run}-cluster{}", nth + 1));
+                    std::fs::create_dir_all(&dir)?;
+                    let eighths = 8 / wave.len();
+                    let cores = cores(place * eighths..(place + 1) * eighths)?;
+                    let mut bench = pinned(&cores, std::env::current_exe()?);
+                    let port = (self.port + 100 * place).to_string();
+                    bench.args(["bench", "platter", "--port", &port]);
+                    bench.arg("--build").arg(&cairn).arg("--dir").arg(&dir);
+                    bench.args(&self.options).args(options.split_whitespace());
+                    bench.stdout(Stdio::piped()).stderr(File::create(dir.join("log"))?);
+                    Ok(bench.spawn()?)
+                };
+                let started: Vec<Result<Child>> = wave.iter().enumerate().map(start).collect();
+                for (bench, (_, options)) in started.into_iter().zip(wave) {
+                    let output = bench?.wait_with_output()?;
+                    all_ended_well &= output.status.success();
+                    let results = String::from_utf8(output.stdout)?;
+                    println!("Run {run}, `{options}`:\n\n{results}");
+                    table.add(options, &results);
+                }
             }
         }
+        print!("{table}");
         ensure!(all_ended_well, "some runs broke; the logs are in {}", self.dir.display());
         Ok(())
+    }
+}
+
+/// Each target of each cluster, with what every run measured and whether that met it.
+#[derive(Default)]
+struct Table(Vec<(String, Vec<(String, bool)>)>);
+
+impl Table {
+    /// Takes the rows of one run's `results` that have a verdict.
+    fn add(&mut self, cluster: &str, results: &str) {
+        for row in results.lines() {
+            let cells = Vec::from_iter(row.split('|').map(str::trim));
+            let ["", _, target, measured, word @ ("met" | "**missed**" | "**broke**"), ""] =
+                cells[..]
+            else {
+                continue;
+            };
+            let (name, run) = (format!("`{cluster}` | {target}"), (measured.into(), word == "met"));
+            match self.0.iter_mut().find(|(known, _)| *known == name) {
+                Some((_, runs)) => runs.push(run),
+                None => self.0.push((name, vec![run])),
+            }
+        }
+    }
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "| Cluster | Target | Each run | Met |\n|---|---|--:|--:|")?;
+        for (name, runs) in &self.0 {
+            let measured = Vec::from_iter(runs.iter().map(|run| run.0.as_str())).join("; ");
+            let met = runs.iter().filter(|run| run.1).count();
+            writeln!(f, "| {name} | {measured} | {met} of {} |", runs.len())?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_table_has_every_run_of_each_target_and_no_other_figure() {
+        let mut table = Table::default();
+        table.add("a", "| platter | p99 | 40 | met |\n| platter | took, s | 9 | |");
+        table.add("b", "| platter | | no room | **broke** |");
+        table.add("a", "|---|---|--:|---|\n| platter | p99 | 60 | **missed** |");
+        let rows = table.to_string();
+        let rows = Vec::from_iter(rows.lines().skip(2));
+        assert_eq!(rows, ["| `a` | p99 | 40; 60 | 1 of 2 |", "| `b` |  | no room | 0 of 1 |"]);
     }
 }

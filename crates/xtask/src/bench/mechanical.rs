@@ -1,20 +1,21 @@
 //! The main job through S3 at a chosen fill and rate: on platter, or on the `hdd` profile.
 
+mod trial;
+
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::Result;
 use cairn_store::Geometry;
 
+use self::trial::Trial;
 use super::Verdict;
 use super::ageing::Stock;
 use super::hard_disks::{self, PEAK, sum};
 use super::platter::Platters;
-use super::rig::{Cluster, Rig};
+use super::rig::Rig;
 use super::ssd::COPIES;
 
-/// How many times in a run the free room is noted.
-const SAMPLES: u32 = 5;
 const SECONDS_A_YEAR: f64 = 365.0 * 24.0 * 3600.0;
 
 #[derive(Clone, clap::Args)]
@@ -54,6 +55,20 @@ pub struct Setting {
     /// After ageing, restart on platter: with cold caches, and not told that the disks rotate.
     #[arg(long)]
     restart: bool,
+    /// All nodes' memory caches together, as a share of the live bytes, each object counted once.
+    #[arg(long, default_value_t = 2.0)]
+    cache_percent: f64,
+    /// The same for their flash caches, which are files beside the disks in `--aged-dir`.
+    #[arg(long, default_value_t = 0.0)]
+    flash_percent: f64,
+    // These two are off by default, so that a plain run is of a healthy cluster. Turn them on to
+    // measure what they stage. See `journal/no-cliff.md`.
+    /// Afterwards offer this rate, which should be twice what the disks can take, and the first again.
+    #[arg(long, value_name = "RATE")]
+    surge: Option<usize>,
+    /// At last kill a node that has no clients, at the first rate, and then rebuild what it held.
+    #[arg(long)]
+    kill: bool,
     /// How long each rate runs before it is measured.
     #[arg(long, default_value_t = 30)]
     settle_seconds: u64,
@@ -94,9 +109,8 @@ pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
     if setting.restart {
         cluster.reopen("--set storage.rotational=false")?;
     }
-    for &rate in &setting.rate {
-        verdicts.extend(setting.measure(&cluster, &stock, rate, |time| watch(&platters, time))?);
-    }
+    let watch = &|period, _| watch(&platters, period);
+    verdicts.extend(Trial { setting, cluster: &cluster, stock: &stock, watch }.run()?);
     Ok(verdicts)
 }
 
@@ -108,11 +122,9 @@ pub fn on_the_model(rig: &Rig) -> Result<Vec<Verdict>> {
         stock.age(&cluster, setting.age_turnovers, setting.rate[0] * setting.all_disks())?;
     let profile = if setting.write_cache == "on" { "hdd" } else { "hdd-write-through" };
     cluster.reopen(&format!("--disk-profile {profile}"))?;
-    let shape = (setting.nodes, setting.disks);
-    let watch = |period| Ok(vec![hard_disks::watch(&cluster, shape, period)?]);
-    for &rate in &setting.rate {
-        verdicts.extend(setting.measure(&cluster, &stock, rate, watch)?);
-    }
+    let watch =
+        &|period, nodes| Ok(vec![hard_disks::watch(&cluster, (nodes, setting.disks), period)?]);
+    verdicts.extend(Trial { setting, cluster: &cluster, stock: &stock, watch }.run()?);
     Ok(verdicts)
 }
 
@@ -181,13 +193,17 @@ impl Setting {
 
     fn dev_options(&self) -> String {
         let Self { nodes, disks, .. } = self;
-        let cache_bytes = (self.bytes(self.full) / COPIES / 50.0) as usize / nodes;
+        let of_live = |percent| (self.bytes(self.full) / COPIES * percent / 100.0) as usize / nodes;
+        let cache_bytes = of_live(self.cache_percent);
         let Geometry { disk_bytes, extent_bytes, .. } = self.geometry();
         let mut options = format!(
             "--nodes {nodes} --disks {disks} --disk-size {disk_bytes} --cache-size {cache_bytes}"
         );
         // Or else disks with no timing are taken for flash, and aged in the layout for flash.
         options += " --set storage.rotational=true";
+        if self.flash_percent > 0.0 {
+            options += &format!(" --flash-cache-size {}", of_live(self.flash_percent));
+        }
         if self.like_16tb {
             options += &format!(" --extent-size {extent_bytes}");
         }
@@ -203,58 +219,5 @@ impl Setting {
     pub fn workload(&self) -> String {
         let sizes = self.sizes.as_ref().map(|sizes| format!("--size {sizes}"));
         format!("{} {}", sizes.as_deref().unwrap_or("--workload archive"), self.load_options)
-    }
-
-    fn measure(
-        &self,
-        cluster: &Cluster,
-        stock: &Stock,
-        rate: usize,
-        watch: impl FnOnce(Duration) -> Result<Vec<Verdict>>,
-    ) -> Result<Vec<Verdict>> {
-        let Self { full, write_cache, settle_seconds, seconds, .. } = self;
-        let load = cluster.load(&format!(
-            "{} --rate {} --warmup {settle_seconds}s --duration {seconds}s",
-            stock.options(cluster),
-            rate * self.all_disks()
-        ))?;
-        let period = Duration::from_secs(*seconds);
-        let scraper = cluster.scraper(self.nodes)?;
-        let sample = |nth| {
-            sleep((period * nth / SAMPLES).saturating_sub(load.began.elapsed()));
-            scraper()
-        };
-        let (samples, time) = std::thread::scope(|scope| {
-            let samples = scope.spawn(|| (0..=SAMPLES).map(sample).collect::<Result<Vec<_>>>());
-            let time = watch(period);
-            (samples.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), time)
-        });
-        let (samples, report) = (samples?, load.finish()?);
-
-        let percents = |percent: fn(&Self, &str) -> f64| {
-            series(&samples.iter().map(|it| percent(self, it)).collect::<Vec<_>>())
-        };
-        let put_mb = report.figure("/megabytes_written_per_second") * period.as_secs_f64();
-        let [at_first, at_last] =
-            [0, SAMPLES].map(|nth| sum(&samples[nth as usize], "disk_moved_bytes", ""));
-        let moved = (at_last - at_first) / (COPIES * put_mb * 1e6);
-        let mut verdicts = vec![
-            report.no_failures(),
-            report.within_limits().of(&format!("at {rate}, {full}% full, cache {write_cache}")),
-            Verdict::at_most(
-                "p99 of larger puts, ms",
-                report.figure("/latency_ms/large_put/p99"),
-                1000.0,
-            ),
-            Verdict::figure("bytes moved for each byte put", format!("{moved:.2}")),
-            Verdict::figure(
-                "turnovers of the spare room",
-                format!("{:.2}", self.turnovers(put_mb)),
-            ),
-            Verdict::figure("% live over them", percents(Self::percent_live)),
-            Verdict::figure("% free over them", percents(Self::percent_free)),
-        ];
-        verdicts.extend(time?);
-        Ok(verdicts)
     }
 }

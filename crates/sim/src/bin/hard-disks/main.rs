@@ -101,6 +101,9 @@ struct Args {
     /// Give that disk so many more gigabytes to be rebuilt, where all are too many to fill
     #[arg(long, default_value_t = 0)]
     failed_disk_gb: u64,
+    /// Restart every node before this phase, which empties the caches
+    #[arg(long, value_name = "PHASE")]
+    restart_before: Option<usize>,
     /// End a kill, a pause or slowness as this phase begins
     #[arg(long, value_name = "PHASE")]
     mend_in: Option<usize>,
@@ -161,6 +164,9 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         executor::spawn(keep_compacting(world.clone(), Duration::from_secs(seconds)));
     }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
+        if args.restart_before == Some(nth) {
+            restart(&world).await?;
+        }
         strike(&args, &world, nth);
         let duration = Duration::from_secs(seconds);
         let total_rate = f64::from(rate * args.nodes) * args.disks as f64;
@@ -169,6 +175,15 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         println!("{rate} operations a second a disk for {seconds} s");
         load.take_latencies().print();
         report::print_disks(&world, args.disk_bytes(), &readings);
+    }
+    Ok(())
+}
+
+async fn restart(world: &Rc<World>) -> Result<(), Violation> {
+    for machine in world.machines() {
+        machine.crash(Crash::Process);
+        machine.start();
+        world.until_whole().await?;
     }
     Ok(())
 }

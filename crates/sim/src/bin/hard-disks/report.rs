@@ -35,6 +35,7 @@ impl Latencies {
         let verdict = if is_met { "within the limits" } else { "MISSED" };
         let p99s = |kind: usize| self.by_second.values().map(move |it| percentile(&it[kind], 99));
         let [worst_get, worst_put] = [0, 1].map(|kind| p99s(kind).max().unwrap_or(0));
+        let large = format!("{} gets and {} puts over 1 MiB", large_gets.len(), large_puts.len());
         let [gets, puts, large_gets, large_puts] = [first_bytes, puts, large_gets, large_puts]
             .map(|times| format!("{}/{}", percentile(times, 50), percentile(times, 99)));
         println!("  {verdict}; p50/p99 ms: first byte {gets}, put {puts}");
@@ -42,6 +43,7 @@ impl Latencies {
             "  worst second {worst_get}, {worst_put}; over 1 MiB: get {large_gets}, put {large_puts}"
         );
         println!("  {served} requests served, {refusals} refused as overload, {failed} failed");
+        println!("  among the served: {large}");
         self.failures.iter().for_each(|(cause, count)| println!("    {count}: {cause}"));
     }
 }
