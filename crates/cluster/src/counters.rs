@@ -45,6 +45,7 @@ events! {
     Scrub "scrubs" "Scrubs that have read a whole disk",
     Void "voided_partial_writes" "Failed puts whose only copy rotted, replaced by the value before",
     Overload "overloads" "Requests refused for lack of memory or a full disk queue",
+    ShedAtDisk "disk_shed_calls" "Gets and large puts that an overloaded hard disk would not begin",
     HeldRefusal "held_refusals" "Requests that were shed only after a delay, to save processor time",
     ThrottledCopy "throttled_copies" "Background copies that waited because clients were queueing",
     ThrottledPage "throttled_index_pages" "Pages of an index that background work had to wait for",

@@ -68,11 +68,12 @@ impl Verdict {
             Refusal::Damaged => (1, None),
             Refusal::Unreachable => (2, None),
             Refusal::Busy => (3, None),
-            Refusal::Full => (4, None),
-            Refusal::TooLarge => (5, None),
-            Refusal::Sealed => (6, None),
-            Refusal::Replaced => (7, None),
-            Refusal::Stale(epoch) => (8, Some(epoch)),
+            Refusal::Overloaded => (4, None),
+            Refusal::Full => (5, None),
+            Refusal::TooLarge => (6, None),
+            Refusal::Sealed => (7, None),
+            Refusal::Replaced => (8, None),
+            Refusal::Stale(epoch) => (9, Some(epoch)),
         };
         self.0 = self.0.into_iter().chain([refusal]).max_by_key(rank);
     }
@@ -85,7 +86,7 @@ impl Verdict {
 impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         match refusal {
-            Refusal::Busy => Self::Overloaded,
+            Refusal::Busy | Refusal::Overloaded => Self::Overloaded,
             Refusal::Full => Self::Full,
             Refusal::TooLarge => Self::TooLarge,
             Refusal::Damaged => Self::Damaged,

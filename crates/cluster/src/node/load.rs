@@ -71,7 +71,7 @@ impl Node {
         if share.grow_to(bytes) { Ok(()) } else { Err(self.refuse()) }
     }
 
-    fn refuse(&self) -> Error {
+    pub(crate) fn refuse(&self) -> Error {
         self.counters.note(Event::Overload);
         Error::Overloaded
     }
@@ -118,6 +118,7 @@ impl Node {
                     Signal::Level(admission.reads.is_shedding(now)),
                 ),
                 ("shedding writes over a limit", Signal::Level(admission.commits.is_shedding(now))),
+                ("shedding load at a hard disk", count(Event::ShedAtDisk)),
                 ("holding refusals back", count(Event::HeldRefusal)),
                 ("refusing work for lack of memory or a full disk queue", count(Event::Overload)),
                 ("hedging reads", count(Event::Hedge)),

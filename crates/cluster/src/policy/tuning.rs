@@ -69,6 +69,14 @@ pub const SERVED_PER_REFUSAL: u64 = 6;
 /// Further refusals are held back, for this long at most. Longer would look like a timeout.
 pub const MAX_REFUSAL_HOLD: Duration = ms(1000);
 
+// Shedding at a hard disk.
+
+/// The commit of a streamed body counts as so many windows, which is about their mean.
+pub const BODY_WINDOWS: u64 = 3;
+/// A node asks disks before a large put while its commits take over one part in so many of their
+/// latency limit. A busy hard disk puts them off for longer, and flash is spared the round trip.
+pub const SLOW_SHARE: u32 = 4;
+
 // The queue for a disk.
 
 /// A stalled disk is allowed one part in so many of the usual queue. A larger part would hold up

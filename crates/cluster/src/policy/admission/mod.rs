@@ -6,11 +6,13 @@
 //! through in good time (Little's law).
 
 mod detector;
+mod hard_disk;
 mod queue;
 
 use std::time::Duration;
 
 use self::detector::Phase;
+pub(crate) use self::hard_disk::{DiskLoad, Work};
 use self::queue::RequestQueue;
 pub(crate) use self::queue::Slot;
 use super::tuning::{

@@ -1,6 +1,6 @@
 //! Counting the requests that wait at one phase, without a lock, and keeping to a limit on them.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use super::detector::{OverloadDetector, Phase, Tick};
 use crate::policy::StallClock;
 use crate::policy::tuning::{
-    BACKLOG_LENGTH, LARGE_SHARE, LATENCY_SAMPLES, REQUESTS_PER_WINDOW, TICK,
+    BACKLOG_LENGTH, LARGE_SHARE, LATENCY_SAMPLES, REQUESTS_PER_WINDOW, SLOW_SHARE, TICK,
 };
 use crate::{Config, Instant};
 
@@ -34,6 +34,9 @@ pub(crate) struct RequestQueue {
     /// Of the last tick in which it was backlogged.
     mean_wait_us: AtomicU64,
     served_per_second: AtomicU64,
+    slow_wait: Duration,
+    /// Whether the last tick's mean wait was longer than that.
+    is_slow: AtomicBool,
     /// These three are of the present tick.
     served: AtomicU64,
     refused: AtomicU64,
@@ -62,6 +65,7 @@ impl RequestQueue {
             window_bytes: config.window_bytes,
             longest_silence,
             pause,
+            slow_wait: latency_limit / SLOW_SHARE,
             stall,
             detector: Mutex::new(OverloadDetector::new(phase, latency_limit)),
             ..Self::default()
@@ -122,6 +126,11 @@ impl RequestQueue {
         self.limit.load(Relaxed)
     }
 
+    /// Whether its last requests took as long as they do on a busy hard disk.
+    pub fn is_slow(&self) -> bool {
+        self.is_slow.load(Relaxed)
+    }
+
     pub(super) fn is_long(&self) -> bool {
         self.length() > BACKLOG_LENGTH
     }
@@ -157,6 +166,7 @@ impl RequestQueue {
             self.mean_wait_us.store(tick.mean_wait().as_micros() as u64, Relaxed);
             self.backlogged_until_us.store(micros(now + 2 * TICK), Relaxed);
         }
+        self.is_slow.store(tick.mean_wait() > self.slow_wait, Relaxed);
         let mut detector = self.detector.lock();
         let period = detector.note(&tick);
         if let Some(period) = period {

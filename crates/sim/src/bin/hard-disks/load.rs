@@ -42,6 +42,8 @@ pub struct Load {
     /// The sizes of objects that are gone. New objects take theirs from here, so that the disks
     /// stay as full as they were: with fresh draws, small disks wander by several percent.
     spare_sizes: RefCell<Vec<u64>>,
+    /// Whether the size of a put that failed joins them, and so is tried again.
+    pub retries: Cell<bool>,
     /// Keys that have lost their rank, and are yet to be deleted.
     displaced: RefCell<VecDeque<u64>>,
     serial: Cell<u64>,
@@ -74,6 +76,7 @@ impl Load {
             ranks,
             sizes,
             spare_sizes,
+            retries: Cell::new(true),
             displaced,
             serial,
             right_of_way,
@@ -188,9 +191,10 @@ impl Load {
 
     async fn overwrite(&self, rank: usize, random: &mut Random) {
         let (key, size_bytes) = (self.key_at(rank), self.next_size(random));
-        if self.put(key, size_bytes).await && self.key_at(rank) == key {
+        let is_put = self.put(key, size_bytes).await;
+        if is_put && self.key_at(rank) == key {
             self.resize(rank, size_bytes);
-        } else {
+        } else if is_put || self.retries.get() {
             self.spare_sizes.borrow_mut().push(size_bytes);
         }
     }
@@ -199,7 +203,7 @@ impl Load {
         let (key, size_bytes) = (self.next_serial(), self.next_size(random));
         if self.put(key, size_bytes).await {
             self.take_rank(self.sampler.displaced_rank(random), key, size_bytes);
-        } else {
+        } else if self.retries.get() {
             self.spare_sizes.borrow_mut().push(size_bytes);
         }
     }

@@ -101,6 +101,9 @@ struct Args {
     /// Give that disk so many more gigabytes to be rebuilt, where all are too many to fill
     #[arg(long, default_value_t = 0)]
     failed_disk_gb: u64,
+    /// Give up a put that fails, as `cairn bench` does. Otherwise a later put has its size
+    #[arg(long)]
+    no_retries: bool,
     /// Restart every node before this phase, which empties the caches
     #[arg(long, value_name = "PHASE")]
     restart_before: Option<usize>,
@@ -164,6 +167,7 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         executor::spawn(keep_compacting(world.clone(), Duration::from_secs(seconds)));
     }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
+        load.retries.set(!args.no_retries);
         if args.restart_before == Some(nth) {
             restart(&world).await?;
         }
