@@ -24,13 +24,3 @@ pub use real::{
     Control, Disk, Interface, OpenError, Options, Profile, SECTOR_BYTES, open, open_read_only,
 };
 pub use sim::{Counters, Harm, SimDisk};
-
-/// A number from the environment, for experiments only.
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var_os(name).map_or(default, |it| it.to_string_lossy().parse().unwrap_or(default))
-}
-
-/// The same in milliseconds.
-pub fn kms(name: &str, default: u64) -> std::time::Duration {
-    std::time::Duration::from_millis(knob(name, default))
-}

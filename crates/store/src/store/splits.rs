@@ -33,7 +33,7 @@ impl Store {
     pub(super) fn allocate_piece(&mut self, sizes: &[u32]) -> Option<(Place, usize)> {
         let (extents, extent_bytes) = (&self.medium.extents, self.medium.geometry.extent_bytes);
         let split_bytes = u64::from(extents.split_count) * u64::from(extent_bytes);
-        let many_bytes = (split_bytes / cairn_disk::knob("cut", CUTTING_SHARE)).min(self.spare_bytes() / CLOSING_SHARE / 2);
+        let many_bytes = (split_bytes / CUTTING_SHARE).min(self.spare_bytes() / CLOSING_SHARE / 2);
         let has_many_holes = extents.pieces.hole_bytes > many_bytes;
         let bytes_of = |count: usize| sizes[..count].iter().sum::<u32>();
         let fits = |count: &usize| bytes_of(*count) <= extents.pieces.largest_hole_bytes();
