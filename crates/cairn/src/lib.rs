@@ -60,6 +60,7 @@ impl Cli {
     /// Does what the command line says.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         system::allow_many_files();
+        system::use_few_arenas();
         let _drain = log_queue::DrainOnDrop;
         match self.program {
             Program::Dev(args) => return Ok(log_failure(dev::run(args))),

@@ -85,6 +85,17 @@ pub fn allow_many_files() {
     let _else_it_grows_later = fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
 }
 
+/// Each thread's start calls glibc's allocator, which would reserve 64 MiB of address space for it.
+/// Slow disks take a hundred threads, and nothing that is busy uses that allocator but TLS.
+#[cfg_attr(target_env = "gnu", expect(unsafe_code, reason = "no safe wrapper has `mallopt`"))]
+pub fn use_few_arenas() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes no pointer, and no other thread has started.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 8);
+    }
+}
+
 /// How many files and sockets this process may have open.
 pub fn file_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)

@@ -33,8 +33,10 @@ impl Coordinator {
             |&seat: &Seat| !node.health.breaker(route.disks[seat].disk, Cost::Memory).is_tripped();
         let ask = async |seat| (seat, node.ask(route, seat, Op::MayPut).await);
         let mut answers = FuturesUnordered::from_iter(route.seats().filter(may_answer).map(ask));
-        let (mut agrees, mut is_refused, limit) = ([false; MAX_SEATS], false, node.config.behind_after);
-        while let Some(Some((seat, answer))) = node.env.runtime.within(limit, answers.next()).await {
+        let (mut agrees, mut is_refused, limit) =
+            ([false; MAX_SEATS], false, node.config.behind_after);
+        while let Some(Some((seat, answer))) = node.env.runtime.within(limit, answers.next()).await
+        {
             agrees[seat] = answer.is_ok();
             is_refused |= matches!(answer, Err(Refusal::Overloaded));
             if route.is_write_quorum(|seat| agrees[seat]) {

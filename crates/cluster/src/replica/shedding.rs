@@ -5,37 +5,39 @@ use std::ops::Range;
 use super::Handler;
 use crate::counters::Event;
 use crate::message::{Content, Op, Refusal, Source, length};
-use crate::policy::Work;
 use crate::policy::tuning::{BODY_WINDOWS, LARGE_SHARE};
+use crate::policy::{Queued, Work};
 
 impl Handler<'_> {
-    /// Runs `call`, which is `count` pieces of `work` for a disk that seeks.
-    pub(super) async fn queued_as<T>(
-        &self,
-        work: Work,
-        count: u64,
-        call: impl Future<Output = T>,
-    ) -> T {
+    /// Counts so many pieces of `work`, if the disk seeks.
+    pub(super) fn queue(&self, work: Work, count: u64) -> Option<Queued<'_>> {
         let counts = count > 0 && self.replica.store.seeks();
-        let queued = counts.then(|| self.replica.load.enter(work, count, self.node.now()));
-        let outcome = call.await;
-        queued.into_iter().for_each(|queued| queued.finish(self.node.now()));
-        outcome
+        counts.then(|| self.replica.load.enter(work, count, self.node.now()))
     }
 
-    /// How many windows of a large put `op` waits for. A streamed body is mostly written at its commit.
-    pub(super) fn windows_written_by(&self, op: &Op) -> u64 {
-        match op {
+    /// The same for `op`, if it is of a large put. A streamed body is mostly written at its commit.
+    pub(super) fn queue_write(&self, op: &Op) -> Option<Queued<'_>> {
+        let windows = match op {
             Op::Commit { content: Content::Object { body: Source::Streamed(_), .. }, .. } => {
                 BODY_WINDOWS
             }
             op => (length(op.blocks()) > self.node.config.window_bytes / LARGE_SHARE).into(),
-        }
+        };
+        self.queue(Work::Write, windows)
+    }
+
+    pub(super) fn finish(&self, queued: Option<Queued>) {
+        queued.into_iter().for_each(|queued| queued.finish(self.node.now()));
     }
 
     /// Fails if the disk is overloaded, and has enough of such `work`.
     pub(super) fn begin(&self, work: Work) -> Result<(), Refusal> {
-        if self.replica.store.seeks() && !self.replica.load.admits(work, self.node.now()) {
+        let store = &self.replica.store;
+        let gc_lags = || {
+            let stats = store.stats();
+            stats.free_extents < stats.watermarks.throttle
+        };
+        if store.seeks() && !self.replica.load.admits(work, self.node.now(), gc_lags) {
             self.node.counters.note(Event::ShedAtDisk);
             return Err(Refusal::Overloaded);
         }

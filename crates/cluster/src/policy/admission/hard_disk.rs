@@ -8,6 +8,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::policy::tuning::{
+    DISK_DEPTH, DISK_SHED_TIME, FIRST_READ_PATIENCE, GIVE_WAY_DEPTH, LARGE_PATIENCE, RELAPSE_HASTE,
+    RELAPSE_TIME, STALL_PATIENCE,
+};
 use crate::{Config, Instant};
 
 /// What a client's call has a disk do.
@@ -31,6 +35,9 @@ pub(crate) struct DiskLoad {
 struct State {
     /// By [`Work`].
     queued: [u64; 3],
+    /// When it last finished something, and when that last ended a stall.
+    finished_at: Instant,
+    resumed_at: Instant,
     sheds_until: Option<Instant>,
 }
 
@@ -52,42 +59,47 @@ impl DiskLoad {
         Queued { load: self, work, count, since: now }
     }
 
-    /// Whether to begin a request that will bring such `work`.
-    pub fn admits(&self, work: Work, now: Instant) -> bool {
+    /// Whether to begin a request that will bring such `work`. `gc_lags` is asked only in an overload.
+    pub fn admits(&self, work: Work, now: Instant, gc_lags: impl FnOnce() -> bool) -> bool {
         let mut state = self.state.lock();
-        let refuses = state.sheds_until.is_some_and(|until| now < until) && !state.has_room(work);
+        let refuses =
+            state.sheds_until.is_some_and(|until| now < until) && !state.has_room(work, gc_lags);
         if refuses {
-            state.sheds_until = Some(now + kms("hold", 1000));
+            state.sheds_until = Some(now + DISK_SHED_TIME);
         }
         !refuses
     }
 }
 
-use cairn_disk::{kms, knob};
-
 impl State {
     fn is_full(&self, work: Work) -> bool {
-        self.queued[work as usize] >= [knob("qf", 8), knob("ql", 8), knob("qw", 8)][work as usize]
+        self.queued[work as usize] >= DISK_DEPTH
     }
 
-    /// Large requests give way to first reads, but one at a time always gets in.
-    fn has_room(&self, work: Work) -> bool {
+    /// Large requests give way to first reads, and puts to garbage collection too. But one of each
+    /// kind at a time always gets in.
+    fn has_room(&self, work: Work, gc_lags: impl FnOnce() -> bool) -> bool {
         let gives_way = work != Work::FirstRead
             && self.queued[work as usize] > 0
-            && self.queued[Work::FirstRead as usize] >= knob("qy", 4);
+            && (self.queued[Work::FirstRead as usize] >= GIVE_WAY_DEPTH
+                || (work == Work::Write && gc_lags()));
         !self.is_full(work) && !gives_way
     }
 }
 
 impl Queued<'_> {
-    /// Only work that ends tells of an overload. A disk that does none is for its breaker to judge.
+    /// Only a wait behind other work tells of an overload, and not one through a stall.
     pub fn finish(self, now: Instant) {
         let (timeout, mut state) = (self.load.timeout, self.load.state.lock());
-        let percent = if self.work == Work::FirstRead { knob("pf", 20) } else { knob("pl", 60) };
-        let has_shed = state.sheds_until.is_some_and(|until| now < until + kms("wary", 10000));
-        let patience = timeout * percent as u32 / 100 / if has_shed { 3 } else { 1 };
-        if now - self.since > patience && state.is_full(self.work) {
-            state.sheds_until = Some(now + kms("hold", 1000));
+        let quiet_since = std::mem::replace(&mut state.finished_at, now).max(self.since);
+        if now - quiet_since > timeout.mul_f64(STALL_PATIENCE) {
+            state.resumed_at = now;
+        }
+        let share = if self.work == Work::FirstRead { FIRST_READ_PATIENCE } else { LARGE_PATIENCE };
+        let has_shed = state.sheds_until.is_some_and(|until| now < until + RELAPSE_TIME);
+        let patience = timeout.mul_f64(share) / if has_shed { RELAPSE_HASTE } else { 1 };
+        if now - self.since.max(state.resumed_at) > patience && state.is_full(self.work) {
+            state.sheds_until = Some(now + DISK_SHED_TIME);
         }
     }
 }
@@ -95,5 +107,74 @@ impl Queued<'_> {
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
         self.load.state.lock().queued[self.work as usize] -= self.count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant(Duration::from_millis(ms))
+    }
+
+    /// Runs a disk that finishes one piece of `work` in each 10 ms in which it `works`, for 40 s.
+    /// Gives how many it finished, the longest wait, and when it refused.
+    fn serve(
+        work: Work,
+        arrivals: impl Fn(u64) -> u32,
+        works: impl Fn(u64) -> bool,
+    ) -> (u32, Duration, Vec<u64>) {
+        let load = DiskLoad::new(&Config::default());
+        let mut queue = VecDeque::new();
+        let (mut finished, mut longest, mut refusals) = (0, Duration::ZERO, Vec::new());
+        for ms in (0..40_000).step_by(10) {
+            for _ in 0..arrivals(ms) {
+                match load.admits(work, at(ms), || false) {
+                    true => queue.push_back(load.enter(work, 1, at(ms))),
+                    false => refusals.push(ms),
+                }
+            }
+            if let Some(oldest) = queue.pop_front_if(|_| works(ms)) {
+                (finished, longest) = (finished + 1, longest.max(at(ms) - oldest.since));
+                oldest.finish(at(ms));
+            }
+        }
+        (finished, longest, refusals)
+    }
+
+    #[test]
+    fn a_surge_is_shed_before_anything_times_out_and_only_while_it_lasts() {
+        for work in [Work::FirstRead, Work::LaterRead, Work::Write] {
+            let half_more = |ms| u32::from(ms < 30_000) + u32::from(ms % 20 == 0);
+            let (finished, longest, refusals) = serve(work, half_more, |_| true);
+            assert!(finished >= 3500 && longest < Config::default().quorum_timeout, "{longest:?}");
+            assert!((29_900..=30_000).contains(refusals.last().unwrap()));
+        }
+    }
+
+    #[test]
+    fn neither_a_burst_nor_a_stall_is_shed() {
+        assert_eq!(serve(Work::Write, |ms| if ms == 0 { 250 } else { 1 }, |_| true).2, [0_u64; 0]);
+        let stalls = |ms| !(1000..4000).contains(&ms);
+        assert_eq!(serve(Work::FirstRead, |ms| (ms % 40 == 0).into(), stalls).2, [0_u64; 0]);
+    }
+
+    #[test]
+    fn large_requests_give_way_to_first_reads_but_one_at_a_time_gets_in() {
+        let state = |large| State { queued: [GIVE_WAY_DEPTH, large, large], ..State::default() };
+        for work in [Work::LaterRead, Work::Write] {
+            assert!(state(0).has_room(work, || true) && !state(1).has_room(work, || false));
+        }
+        assert!(state(1).has_room(Work::FirstRead, || true));
+    }
+
+    #[test]
+    fn large_puts_give_way_to_garbage_collection_that_lags() {
+        let state = State { queued: [0, 1, 1], ..State::default() };
+        assert!(state.has_room(Work::Write, || false) && !state.has_room(Work::Write, || true));
+        assert!(state.has_room(Work::LaterRead, || true));
     }
 }

@@ -3,7 +3,7 @@
 //! Whether processors, disks or the network run short, the sign is the same: requests [queue] for
 //! their quorums. A backlog first makes background copies yield. Only when the [detector] finds a
 //! queue overloaded is load shed: the queue is then limited to what the recent throughput gets
-//! through in good time (Little's law).
+//! through in good time (Little's law). A [hard disk](hard_disk) also sheds load by itself.
 
 mod detector;
 mod hard_disk;
@@ -12,7 +12,7 @@ mod queue;
 use std::time::Duration;
 
 use self::detector::Phase;
-pub(crate) use self::hard_disk::{DiskLoad, Work};
+pub(crate) use self::hard_disk::{DiskLoad, Queued, Work};
 use self::queue::RequestQueue;
 pub(crate) use self::queue::Slot;
 use super::tuning::{
