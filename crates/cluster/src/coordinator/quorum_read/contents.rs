@@ -7,7 +7,7 @@ use super::{Opened, QuorumRead};
 use crate::ByteRange;
 use crate::coordinator::calls::Purpose;
 use crate::coordinator::tally::{Holding, version};
-use crate::message::{Contents, Op, Opener};
+use crate::message::{Contents, Op, Opener, Refusal};
 use crate::policy::Cost;
 use crate::policy::selection::{self, Rank, Terms};
 use crate::route::{MAX_SEATS, Seat, home_seat};
@@ -43,6 +43,10 @@ impl QuorumRead<'_> {
             order.iter().filter(|&&s| !self.asked[s].open && self.asked[s].refusal.is_none());
         let mut ranked: SmallVec<[_; MAX_SEATS]> =
             untried.map(|&seat| (self.rank(seat, least), seat)).collect();
+        // A client that is to be refused should not wait out a silent member first.
+        if self.verdict.refusal() == Refusal::Overloaded {
+            ranked.retain(|(rank, _)| *rank != Rank::Unhealthy);
+        }
         if let Some((seat, terms)) = selection::choose(&mut ranked, |seat| self.asked[seat].wait) {
             self.open(seat, range, terms, seat == order[0]);
         }
