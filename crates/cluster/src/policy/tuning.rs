@@ -74,12 +74,16 @@ pub const MAX_REFUSAL_HOLD: Duration = ms(1000);
 /// It begins once a first read has waited for this share of the quorum's timeout, or a large
 /// request for that. Less would refuse a few dozen clients that wait for their answers, and with more
 /// the last ones that were let in would time out.
-pub const FIRST_READ_PATIENCE: f64 = 0.2;
+pub const FIRST_READ_PATIENCE: f64 = 0.4;
 pub const LARGE_PATIENCE: f64 = 0.6;
 /// A disk that finishes nothing for this share has stalled, and waits are timed from when it resumes.
 pub const STALL_PATIENCE: f64 = 0.1;
-/// The disk then keeps so many reads or windows of each kind, which is enough for the drive to sort.
-pub const DISK_DEPTH: u64 = 8;
+/// The disk then keeps so many first reads, and so many windows each of gets and of puts. Fewer would
+/// leave it idle at times, and more would only wait.
+pub const FIRST_READ_DEPTH: u64 = 16;
+pub const LARGE_DEPTH: u64 = 8;
+/// With so many windows of puts, it refuses gets to get through them.
+pub const PILED_WRITES: u64 = 24;
 /// With so many first reads, it refuses large requests sooner. Each costs as much as several of those.
 pub const GIVE_WAY_DEPTH: u64 = 4;
 /// It stops when it has refused nothing for this long. With more, the bursts of a load that it can
@@ -161,7 +165,7 @@ pub const INDEX_PAGE_COST: Duration = Duration::from_micros(300);
 const _: () = {
     assert!(BACKLOG_LENGTH < MIN_LIMIT, "background work must yield before clients are refused");
     assert!(MIN_LIMIT < LONG_QUEUE);
-    assert!(GIVE_WAY_DEPTH < DISK_DEPTH, "large requests are refused first");
+    assert!(GIVE_WAY_DEPTH < FIRST_READ_DEPTH, "large requests are refused first");
     assert!(ascend(&[TICK, SURGE_DELAY, STANDING_DELAY, MAX_DELAY]));
     assert!(ascend(&[TICK, STEADY_REFUSALS, SHED_HOLD_TIME]), "or shedding could not renew itself");
     assert!(MIN_BACKGROUND_SHARE < TARGET_UTILIZATION);

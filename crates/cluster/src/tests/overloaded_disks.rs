@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use super::stage::{SEEK, Stage, WINDOW, body, timed};
 use super::world::Fate;
 use crate::policy::Work;
-use crate::policy::tuning::DISK_DEPTH;
+use crate::policy::tuning::FIRST_READ_DEPTH;
 use crate::{Config, Error};
 
 async fn hard_disks(cache_bytes: u64) -> Stage {
@@ -26,7 +26,7 @@ async fn overloaded(stage: &Stage, disks: &[u32], work: Work, meanwhile: impl Fu
     let replica = |&disk: &u32| stage.servers[disk as usize - 1].replica(DiskId(disk)).unwrap();
     let (replicas, node) = (Vec::from_iter(disks.iter().map(replica)), &stage.client.node);
     let enter = |_| Vec::from_iter(replicas.iter().map(|it| it.load.enter(work, 1, node.now())));
-    let _standing = Vec::from_iter((0..DISK_DEPTH).map(enter));
+    let _standing = Vec::from_iter((0..FIRST_READ_DEPTH).map(enter));
     for next in Vec::from_iter((0..40).map(enter)) {
         sleep(Duration::from_millis(100)).await;
         next.into_iter().for_each(|it| it.finish(node.now()));

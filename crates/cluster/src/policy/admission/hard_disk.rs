@@ -9,8 +9,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 use crate::policy::tuning::{
-    DISK_DEPTH, DISK_SHED_TIME, FIRST_READ_PATIENCE, GIVE_WAY_DEPTH, LARGE_PATIENCE, RELAPSE_HASTE,
-    RELAPSE_TIME, STALL_PATIENCE,
+    DISK_SHED_TIME, FIRST_READ_DEPTH, FIRST_READ_PATIENCE, GIVE_WAY_DEPTH, LARGE_DEPTH,
+    LARGE_PATIENCE, PILED_WRITES, RELAPSE_HASTE, RELAPSE_TIME, STALL_PATIENCE,
 };
 use crate::{Config, Instant};
 
@@ -73,17 +73,20 @@ impl DiskLoad {
 
 impl State {
     fn is_full(&self, work: Work) -> bool {
-        self.queued[work as usize] >= DISK_DEPTH
+        let depth = if work == Work::FirstRead { FIRST_READ_DEPTH } else { LARGE_DEPTH };
+        self.queued[work as usize] >= depth
     }
 
-    /// Large requests give way to first reads, and puts to garbage collection too. But one of each
-    /// kind at a time always gets in.
+    /// Large requests give way to first reads, and puts to garbage collection too. First reads give way
+    /// to a pile of puts that would otherwise time out. But one of each kind at a time always gets in.
     fn has_room(&self, work: Work, gc_lags: impl FnOnce() -> bool) -> bool {
-        let gives_way = work != Work::FirstRead
-            && self.queued[work as usize] > 0
-            && (self.queued[Work::FirstRead as usize] >= GIVE_WAY_DEPTH
-                || (work == Work::Write && gc_lags()));
-        !self.is_full(work) && !gives_way
+        let [first_reads, _, writes] = self.queued;
+        let gives_way = || match work {
+            Work::FirstRead => writes >= PILED_WRITES,
+            Work::LaterRead => first_reads >= GIVE_WAY_DEPTH,
+            Work::Write => first_reads >= GIVE_WAY_DEPTH || gc_lags(),
+        };
+        self.queued[work as usize] == 0 || !(self.is_full(work) || gives_way())
     }
 }
 
@@ -169,6 +172,13 @@ mod tests {
             assert!(state(0).has_room(work, || true) && !state(1).has_room(work, || false));
         }
         assert!(state(1).has_room(Work::FirstRead, || true));
+    }
+
+    #[test]
+    fn first_reads_give_way_to_the_puts_that_piled_up_before_shedding_began() {
+        let state = |writes| State { queued: [1, 0, writes], ..State::default() };
+        assert!(state(LARGE_DEPTH).has_room(Work::FirstRead, || false));
+        assert!(!state(PILED_WRITES).has_room(Work::FirstRead, || false));
     }
 
     #[test]
