@@ -1,13 +1,16 @@
 //! The admin endpoint. Health, metrics and the console's own files are open to all;
 //! everything else needs the token.
 
+mod access;
 pub mod api;
 mod commands;
 mod console;
 mod maintenance;
 mod objects;
 mod plots;
+mod service;
 mod status;
+mod tickets;
 mod token;
 
 use std::sync::Arc;
@@ -55,7 +58,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
     };
     let clients = Clients::new("admin", limits, &mut metrics.registry());
     let guard = token::Guard::new(&token, &mut metrics.registry());
-    let tickets = objects::Tickets::new(&token);
+    let tickets = tickets::Tickets::new(&token);
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
         .route(JOBS_PATH, get(jobs))

@@ -1,6 +1,7 @@
 //! A node's configuration file. `docs/configuration.md` describes each setting.
 
 mod draft;
+mod effective;
 mod registry;
 mod tls;
 
@@ -20,11 +21,13 @@ use cairn_store::{Geometry, LatencyLimits};
 use cairn_units::{some_capacity, some_duration};
 use serde::Deserialize;
 
-pub use self::draft::{Draft, Setting};
+pub use self::draft::{Draft, Setting, revise};
+pub use self::effective::{CheckConfigArgs, check};
 pub use self::registry::RegistrySettings;
-use self::tls::TlsSettings;
+pub use self::tls::TlsSettings;
 use crate::{secrets, system};
 
+const ACCESS_LOG_HOURS: NonZeroUsize = NonZeroUsize::new(24).unwrap();
 const SMALLEST_DISK: ByteSize = ByteSize::mib(64);
 const INDEX_MEMORY_SHARE: u64 = 4;
 /// Enough for a balancer that checks every second, and takes a node out after three failures.
@@ -46,6 +49,10 @@ pub struct Config {
     pub admin_token_file: PathBuf,
     pub disks: Vec<PathBuf>,
     pub threads: Option<NonZeroUsize>,
+    /// Logs each S3 request to a file in this folder. Off by default, for its volume. Set it to learn
+    /// who did what. See `journal/narrower-rights.md`.
+    pub access_log_dir: Option<PathBuf>,
+    access_log_hours: Option<NonZeroUsize>,
     pub listen: Listen,
     /// Encrypts the S3 and admin ports. Off by default, as it needs a certificate. Turn it on
     /// unless their network is trusted. The gain is secrecy, and was not measured. Its cost for
@@ -153,6 +160,7 @@ impl Config {
         })?;
         let files = [&mut config.state_dir, &mut config.secret_file, &mut config.admin_token_file];
         let tls = config.tls.iter_mut().flat_map(TlsSettings::paths_mut);
+        let files = files.into_iter().chain(&mut config.access_log_dir);
         for path in
             files.into_iter().chain(tls).chain(&mut config.disks).chain(config.registry.paths_mut())
         {
@@ -201,6 +209,27 @@ impl Config {
 
     pub fn admin_token(&self) -> Result<String> {
         secrets::read_token(&self.admin_token_file).context("`admin_token_file`")
+    }
+
+    fn access_log_hours(&self) -> NonZeroUsize {
+        self.access_log_hours.unwrap_or(ACCESS_LOG_HOURS)
+    }
+
+    pub fn access_log(&self) -> Result<Option<cairn_s3::AccessLog>> {
+        let open = |folder: &PathBuf| {
+            system::make_private_folder(folder)?;
+            anyhow::Ok(cairn_s3::AccessLog::open(folder, &self.name, self.access_log_hours())?)
+        };
+        self.access_log_dir.as_ref().map(open).transpose().context("`access_log_dir`")
+    }
+
+    /// The secrets and certificates that it names.
+    pub fn files(&self) -> impl Iterator<Item = &Path> {
+        let RegistrySettings { authority_file, certificate_file, key_file, .. } = &self.registry;
+        let etcd = [authority_file, certificate_file, key_file].into_iter().flatten();
+        let tls = self.tls.iter().flat_map(TlsSettings::paths);
+        let own = [&self.secret_file, &self.admin_token_file];
+        own.into_iter().chain(tls).chain(etcd).map(PathBuf::as_path)
     }
 
     /// Where a client finds `port`, which is the S3 or the admin one.
@@ -264,6 +293,12 @@ impl Listen {
     /// Where other nodes reach this one.
     pub fn advertised(&self) -> SocketAddr {
         self.advertise.unwrap_or(self.nodes)
+    }
+
+    /// One of its ports, at an address that can be dialled.
+    pub fn reachable(&self, port: SocketAddr) -> SocketAddr {
+        let ip = if port.ip().is_unspecified() { self.advertised().ip() } else { port.ip() };
+        SocketAddr::new(ip, port.port())
     }
 
     /// The address to dial from, so that a firewall sees one address for each node.
