@@ -12,6 +12,9 @@ pub fn headline(status: &Status) -> String {
         [] => "Whole: every partition has three good copies.".to_owned(),
         troubles => format!("NOT WHOLE:\n  {}", troubles.join("\n  ")),
     };
+    if !status.outages.is_empty() {
+        text += &format!("\nSOME REQUESTS FAIL:\n  {}", status.outages.join("\n  "));
+    }
     for warning in &status.warnings {
         text += &format!("\nWarning: {warning}");
     }
@@ -178,12 +181,20 @@ pub fn buckets(status: &Status) -> String {
 
 pub fn keys(status: &Status) -> String {
     let rows = status.keys.iter().map(|key| {
-        let rights = key.rights.iter().map(|(bucket, right)| format!("{right} {bucket}"));
+        let rights = key.rights.iter().map(|(bucket, right)| match key.prefixes.get(bucket) {
+            Some(prefixes) => format!("{right} {bucket} under {prefixes:?}"),
+            None => format!("{right} {bucket}"),
+        });
         let all: Vec<_> =
             rights.chain(key.creates_buckets.then(|| "create buckets".into())).collect();
-        vec![key.id.clone(), key.name.clone(), all.join(", ")]
+        vec![
+            key.id.clone(),
+            key.name.clone(),
+            all.join(", "),
+            key.expires.clone().unwrap_or_default(),
+        ]
     });
-    table(&["ID", "NAME", "RIGHTS"], rows.collect())
+    table(&["ID", "NAME", "RIGHTS", "EXPIRES"], rows.collect())
 }
 
 pub fn done(done: &Done) -> String {
