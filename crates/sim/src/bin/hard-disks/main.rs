@@ -103,6 +103,12 @@ struct Args {
     /// Fill and age only that disk, and copy its image to the others, where all are too many to fill
     #[arg(long, requires_all = ["fail_in", "full"])]
     cloned: bool,
+    /// Give up a put that fails, as `cairn bench` does. Otherwise a later put has its size
+    #[arg(long)]
+    no_retries: bool,
+    /// Restart every node before this phase, which empties the caches
+    #[arg(long, value_name = "PHASE")]
+    restart_before: Option<usize>,
     /// End a kill, a pause or slowness as this phase begins
     #[arg(long, value_name = "PHASE")]
     mend_in: Option<usize>,
@@ -177,6 +183,10 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         executor::spawn(keep_compacting(world.clone(), Duration::from_secs(seconds)));
     }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
+        load.retries.set(!args.no_retries);
+        if args.restart_before == Some(nth) {
+            restart(&world).await?;
+        }
         strike(&args, &world, nth);
         let duration = Duration::from_secs(seconds);
         let total_rate = f64::from(rate) * args.used_disks() as f64;
@@ -187,6 +197,15 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         load.take_latencies().print();
         report::print_disks(&world, args.disk_bytes(), &readings);
         clones.iter().for_each(|clones| clones.print_disks());
+    }
+    Ok(())
+}
+
+async fn restart(world: &Rc<World>) -> Result<(), Violation> {
+    for machine in world.machines() {
+        machine.crash(Crash::Process);
+        machine.start();
+        world.until_whole().await?;
     }
     Ok(())
 }
