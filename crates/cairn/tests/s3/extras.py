@@ -100,7 +100,7 @@ class PassedOver(WithObject):
         ]:
             for method, target in targets:
                 is_read = "-lock-" in name and (method, target) in [("PUT", "/key"), ("POST", "/key?uploads")]
-                expected = (400, "InvalidArgument") if is_read else REFUSED
+                expected = (400, "InvalidArgument") if is_read else (400, "InvalidToken") if name.endswith("token") else REFUSED
                 target = f"/{self.bucket}{target}"
                 in_query = f"{target}{'&' if '?' in target else '?'}{name}=1"
                 for request in Signed(method, target, headers={name: "1"}), Signed(method, in_query):

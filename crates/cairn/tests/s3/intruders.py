@@ -268,11 +268,11 @@ class EveryAdminOperation(Test):
     def test_every_path_needs_the_token(self):
         self.assertIn("/v1/commands", self.paths)
         for path in self.paths:
-            target = f"{path}?bucket={self.bucket}&key=key&prefix="
+            target = f"{path}?bucket={self.bucket}&key=key&prefix=&node=n1"
             for method in "GET", "HEAD", "PUT", "POST", "DELETE", "OPTIONS":
                 for authorization in self.credentials:
                     self.assertEqual(ask_admin(method, target, authorization).status, 401, path)
-            self.assertIn(ask_admin("GET", target).status, (200, 405), path)
+            self.assertIn(ask_admin("GET", target).status, (404,) if path == "/v1/link" else (200, 405), path)
         self.assertEqual(self.keys(), [])
 
     def test_every_command_needs_the_token(self):

@@ -17,7 +17,7 @@ use super::query::{Query, is_header};
 use super::sigv2;
 use crate::checksum::Algorithm;
 use crate::metadata::USER_PREFIX;
-use crate::object_lock::LEGAL_HOLD;
+use crate::object_lock::{BYPASS, LEGAL_HOLD};
 use crate::text::{self, is_extension, is_significant};
 
 /// Headers that both kinds of copy understand.
@@ -189,6 +189,7 @@ fn always_holds(header: &str, value: &[u8]) -> bool {
         "x-amz-acl" => value.is_empty(),
         "x-amz-storage-class" => is_any(&["", "STANDARD"]),
         "x-amz-bucket-namespace" => is_any(&["global"]),
+        BYPASS => !is_any(&["true"]),
         LEGAL_HOLD => is_any(&["OFF"]),
         "x-amz-bucket-object-lock-enabled" | "x-amz-server-side-encryption-bucket-key-enabled" => {
             is_any(&["false"])
