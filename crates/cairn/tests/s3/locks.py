@@ -8,6 +8,7 @@ from datetime import UTC, datetime, timedelta
 from functools import partial
 
 from intruders import ANONYMOUS, Key
+from narrow_rights import allow, assume, identity_of, on_prefix, using
 from support import ENDPOINTS, MIB, at_once, client_without_retries
 from versioning import VersionedTest, tags
 from wire import Form, Request, Signed
@@ -223,6 +224,18 @@ class Versions(VersionedTest):
         self.put("key", **HELD)
         self.assertEqual(lock_in(ANONYMOUS.get_object(**self.at("key"))), {})
         self.assertEqual(lock_in(Key("read", self.bucket).s3.get_object(**self.at("key"))), HELD)
+
+    def test_narrower_rights_bind_locks_too_and_temporary_credentials_lift_none(self):
+        lock, owner = retained(GOVERNANCE, LATE) | HELD, identity_of(Key("owner", self.bucket))
+        at = self.version("key", **lock)
+        for s3 in on_prefix("write", self.bucket, "other").s3, using(assume(owner, allow("s3:PutObject", "*"))):
+            self.assert_fails("AccessDenied", s3.put_object, **self.at("key"), **HELD)
+            self.assert_fails("AccessDenied", s3.put_object_retention, **at, **retention(GOVERNANCE, LATER))
+            self.assert_fails("AccessDenied", s3.get_object_legal_hold, **at)
+        s3 = using(assume(owner, allow("*", "*")))
+        self.assert_fails("AccessDenied", s3.put_object_legal_hold, **at, **hold("OFF"))
+        self.assert_fails("AccessDenied", s3.put_object_retention, **at, Retention={}, **BYPASS)
+        self.assertEqual(self.lock_of(self.at("key")), lock)
 
     def test_an_owners_presigned_url_cannot_be_turned_against_a_lock(self):
         lock = retained(GOVERNANCE, LATE) | HELD

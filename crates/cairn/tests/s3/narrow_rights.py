@@ -82,7 +82,7 @@ class NarrowRights(Test):
                 if is_temporary:
                     s3 = using(assume(identity_of(owner), allow("*", "*")))
                 else:
-                    s3 = on_prefix(WRITE, scene.names[0], "k", "copy").s3
+                    s3 = on_prefix(WRITE, scene.names[2 if "Retention" in name or "LegalHold" in name else 0], "k", "copy").s3
                 with self.subTest(name, is_temporary=is_temporary):
                     if need == OWNER:
                         self.assert_denied(perform, name, s3, scene)
