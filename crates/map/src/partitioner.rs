@@ -7,7 +7,7 @@ use siphasher::sip::SipHasher13;
 use crate::{BucketId, PartitionId};
 
 /// The cluster's keyed hash, and how many partitions it spreads keys over.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Partitioner {
     pub(crate) hash_key: (u64, u64),
     pub(crate) count: u32,

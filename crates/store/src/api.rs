@@ -121,13 +121,42 @@ pub struct Page<T = Stat> {
     pub next: Option<Key>,
 }
 
+/// What a reader can tell of an entry. Where its bytes lie is no part of that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Appearance {
+    /// The highest version written.
+    pub version: Version,
+    /// What that is.
+    pub form: Form,
+}
+
+/// What an entry holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Form {
+    /// Nothing.
+    Tombstone,
+    /// A [note](crate::Handle::put_note), which a [`Stat`] shows as a tombstone.
+    Note,
+    /// An intact object.
+    Object,
+    /// An object of which some bytes are known to be lost.
+    Damaged,
+}
+
 /// Keeps something up to date with the index, such as digests.
 ///
 /// It is called inside the store, so it must be quick and must not call the store. It sees writes
 /// as they are accepted, which is before they are durable.
 pub trait Observer: Send {
     /// `key` went from `old` to `new`. What was there before observing began comes with no `old`.
-    fn changed(&mut self, key: &[u8], old: Option<&Stat>, new: Option<&Stat>);
+    fn changed(&mut self, key: &[u8], old: Option<Appearance>, new: Option<Appearance>);
+
+    /// All that it has concluded from those calls, for a checkpoint to keep.
+    fn save(&self) -> Option<Vec<u8>>;
+
+    /// Takes over what an earlier observer has saved, before any other call. If it cannot use that it
+    /// changes nothing and gives false, and is then shown the whole index.
+    fn restore(&mut self, saved: &[u8]) -> bool;
 }
 
 /// Names a disk for as long as it is not formatted again.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::chunk::Chunk;
-use crate::{Attributes, Birth, Geometry, Noted, ObjectStat, Stat, Version};
+use crate::{Appearance, Attributes, Birth, Form, Geometry, Noted, ObjectStat, Stat, Version};
 
 pub type Chunks = SmallVec<[Chunk; 1]>;
 
@@ -159,9 +159,14 @@ impl Entry {
         self.object.as_ref().is_some_and(|object| object.damage.is_some())
     }
 
-    /// What a reader can tell of it. Where its bytes lie is no part of that.
-    pub fn appearance(&self) -> (Version, bool, bool) {
-        (self.version, self.is_damaged(), self.note.is_some())
+    pub fn appearance(&self) -> Appearance {
+        let form = match (&self.object, &self.note) {
+            (Some(_), _) if self.is_damaged() => Form::Damaged,
+            (Some(_), _) => Form::Object,
+            (None, Some(_)) => Form::Note,
+            (None, None) => Form::Tombstone,
+        };
+        Appearance { version: self.version, form }
     }
 
     /// Whether it is a note that takes the place of `old`, a tombstone of its own version.

@@ -16,6 +16,7 @@ fn records_on_disk_have_their_recorded_bytes() {
         .of::<Record>()
         .of::<LeafSummary>()
         .of::<Entry>()
+        .of::<crate::summary::Change>()
         .with("the start of a superblock", &superblock::area_with(b"contents")[..20])
         .with("the start of a signpost", &superblock::signpost(1 << 30)[..24])
         .check("store");

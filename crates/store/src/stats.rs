@@ -75,6 +75,10 @@ pub struct Stats {
     pub bodies_sent_to_log: u64,
     /// Passes over the index for garbage collection and scrub.
     pub reverse_index_builds: u64,
+    /// Entries of the index that scans and background work have gone through.
+    pub walked_entries: u64,
+    /// Observers that took over from a checkpoint, and were not shown the whole index.
+    pub restored_observers: u64,
     /// Checkpoints completed.
     pub checkpoints: u64,
     /// Compactions completed.

@@ -27,7 +27,7 @@ use crate::{Geometry, Label, OpenError, codec};
 
 const MAGIC: [u8; 8] = *b"CairnExt";
 const FORMAT: u32 = 4;
-/// Each later one only adds to this. Formats 3 and 4 each added a last field to the manifest, and
+/// Each later one only adds to this. Formats 3 and 4 each added last fields to the manifest, and
 /// format 4 more forms of index entry and of record.
 const OLDEST_FORMAT: u32 = 2;
 const SIGNPOST: [u8; 8] = *b"CairnEnd";
@@ -142,6 +142,8 @@ pub struct Manifest {
     /// The scrub's present pass has verified the extents before this one.
     pub scrubbed_to: ExtentId,
     pub split: ExtentSet,
+    /// The pieces of the [`Summary`](crate::summary::Summary), if there is one.
+    pub summary: Vec<Mirrored>,
 }
 
 /// One bit for each extent, the lowest first. Zeros at the end may be left out.
@@ -163,9 +165,9 @@ impl ExtentSet {
 }
 
 impl Manifest {
-    /// One of format 3 lacks the last field, and one of format 2 two. They are then zero or empty.
+    /// One of format 3 lacks the last two fields, and one of format 2 three. They are then zero or empty.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        (0..=2).find_map(|lacking| codec::decode(&[bytes, &[0; 2][..lacking]].concat()))
+        (0..=3).find_map(|lacking| codec::decode(&[bytes, &[0; 3][..lacking]].concat()))
     }
 
     /// Whether a manifest that was read from disk can be used. No honest counter comes near the

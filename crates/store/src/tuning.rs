@@ -84,6 +84,9 @@ pub const TIER_RATIO: u64 = 2;
 pub const INDEXED_METADATA_BYTES: usize = 256;
 /// The most entries that one page of a listing goes through, with the store locked.
 pub const PAGE_ENTRIES: usize = 4096;
+/// An earlier opening's summary grows with each write until an observer takes it over, and is
+/// dropped at this size. That is twice what the longest replay adds to it.
+pub const UNCLAIMED_SUMMARY_BYTES: usize = 64 << 20;
 /// A walk lets others in after so many bytes, as the entry of a large object is long.
 pub const SLICE_BYTES: usize = 256 << 10;
 /// For so many slices after a reader came, each is one part in so many of the usual, and is

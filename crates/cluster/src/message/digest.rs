@@ -1,7 +1,7 @@
 //! The digests that two disks compare in anti-entropy. `upkeep/anti_entropy/digests.rs` keeps them.
 
 use cairn_map::{Epoch, PartitionId};
-use cairn_store::Stat;
+use cairn_store::Version;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -25,8 +25,8 @@ impl Digest {
         Self(self.0.wrapping_neg())
     }
 
-    pub fn of(key_hash: u64, stat: &Stat) -> Self {
-        let fields = stat.version.to_words();
+    pub fn of(key_hash: u64, version: Version) -> Self {
+        let fields = version.to_words();
         Self(xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), key_hash))
     }
 }

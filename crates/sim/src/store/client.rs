@@ -8,7 +8,7 @@ use std::sync::Arc;
 use cairn_disk::Priority;
 use cairn_model::store::{Value, Write};
 use cairn_store::{
-    Block, Error, Handle, Key, Noted, Observer, Reader, Sight, Span, Stat, Version,
+    Appearance, Block, Error, Handle, Key, Noted, Observer, Reader, Sight, Span, Stat, Version,
     Written as Answer,
 };
 use futures::channel::oneshot;
@@ -381,7 +381,7 @@ impl Client {
 pub struct Follower(pub Arc<Mutex<Option<BTreeMap<Key, Version>>>>);
 
 impl Observer for Follower {
-    fn changed(&mut self, key: &[u8], old: Option<&Stat>, new: Option<&Stat>) {
+    fn changed(&mut self, key: &[u8], old: Option<Appearance>, new: Option<Appearance>) {
         let mut told = self.0.lock();
         let known = told.as_mut().and_then(|versions| match new {
             Some(new) => versions.insert(Key::copy_from_slice(key), new.version),
@@ -390,5 +390,14 @@ impl Observer for Follower {
         if known != old.map(|old| old.version) {
             *told = None;
         }
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        postcard::to_allocvec(&*self.0.lock()).ok()
+    }
+
+    fn restore(&mut self, saved: &[u8]) -> bool {
+        *self.0.lock() = postcard::from_bytes(saved).ok().flatten();
+        true
     }
 }

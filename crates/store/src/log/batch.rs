@@ -133,4 +133,6 @@ pub enum Record<'a> {
     GcHead(Place),
     /// This extent has been split into small ones.
     Split(ExtentId),
+    /// The next record replaces this entry by one that looks different.
+    Replaced(crate::Appearance),
 }

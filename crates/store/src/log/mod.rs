@@ -134,8 +134,18 @@ impl Log {
     }
 
     pub fn append_record<R>(&mut self, medium: &mut Medium<R>, record: &Record) -> Dependency {
-        let (_, open) = self.make_room(medium, codec::encoded_len(record) as u32);
-        codec::append(record, &mut open.records);
+        self.append_records(medium, [record].into_iter())
+    }
+
+    /// They all join one batch.
+    pub fn append_records<'a, R>(
+        &mut self,
+        medium: &mut Medium<R>,
+        records: impl Iterator<Item = &'a Record<'a>> + Clone,
+    ) -> Dependency {
+        let bytes: usize = records.clone().map(codec::encoded_len).sum();
+        let (_, open) = self.make_room(medium, bytes as u32);
+        records.for_each(|record| codec::append(record, &mut open.records));
         let dependency = open.dependency;
         self.unconfirmed_through = self.position.sequence;
         dependency

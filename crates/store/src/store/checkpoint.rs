@@ -18,12 +18,15 @@ use crate::extent::Role;
 use crate::index::{Mirrored, Run, RunBuilder};
 use crate::place::ExtentId;
 use crate::scheduler::Dependency;
+use crate::summary::Summary;
 use crate::superblock::{self, ExtentSet, Manifest, Superblock};
 use crate::{Edge, Error, Label, Opened, codec};
 
 struct Checkpoint {
-    /// The state at the cut, all but the runs.
+    /// The state at the cut, all but the runs and the summary.
     manifest: Manifest,
+    /// At the cut too, until it has been written.
+    summary: Option<Summary>,
     /// The log up to the cut.
     logged: Dependency,
     builder: RunBuilder,
@@ -151,11 +154,13 @@ impl Store {
             runs: Vec::new(),
             scrubbed_to: self.scrub.save_place(),
             split,
+            summary: Vec::new(),
         };
         self.index.frozen = Some(std::mem::take(&mut self.index.memtable));
         let run = Run::new(self.index.next_run_id(), self.medium.extents.clock);
         self.checkpoints.running = Some(Checkpoint {
             manifest,
+            summary: self.summary_to_keep(),
             logged: self.log.dependency(),
             builder: RunBuilder::new(run, self.config.leaf_bytes),
             published,
@@ -168,11 +173,19 @@ impl Store {
     /// Writes what there is of the run and, once that is all of it, the manifest and the
     /// superblock. Gives up, to be called again, if there is no free extent.
     fn write_superblock(&mut self) -> Option<()> {
+        let reserve = self.reserve_for(Need::Record);
         let Self { checkpoints, medium, index, index_stream, .. } = self;
         let checkpoint =
             checkpoints.running.as_mut().filter(|running| !running.superblock_written)?;
         checkpoint.builder.store(index_stream, medium, &mut index.cache, 0)?;
         checkpoint.builder.finished.then_some(())?;
+        if let Some(Summary(bytes)) = checkpoint.summary.take()
+            && medium.extents.free_count() > reserve
+        {
+            let pieces = bytes.chunks(medium.geometry.piece_bytes() as usize);
+            let pieces = pieces.map(|piece| index_stream.append(medium, piece, reserve));
+            checkpoint.manifest.summary = pieces.collect::<Option<_>>().unwrap_or_default();
+        }
 
         let new_run = Some(&checkpoint.builder.run).filter(|run| !run.leaves.is_empty());
         let runs: Vec<_> = new_run.into_iter().chain(index.runs.iter().map(|run| &**run)).collect();
@@ -183,7 +196,9 @@ impl Store {
             .collect::<Option<_>>()?;
         let named = runs.iter().flat_map(|run| run.extents.iter().copied());
         let named: BTreeSet<ExtentId> = named
-            .chain(manifest.iter().map(|piece| piece.place.extent))
+            .chain(
+                manifest.iter().chain(&checkpoint.manifest.summary).map(|piece| piece.place.extent),
+            )
             .chain(self.compactions.extents_in_use())
             .collect();
 

@@ -42,7 +42,7 @@ impl Store {
         if !self.medium.scheduler.keeps(Edge::SurveyBeforeReuse) {
             self.end_survey(survey);
         } else if !survey.extents.is_empty() {
-            self.walks.start(Job::Survey(survey));
+            self.walks.start_in_place_of_warming(Job::Survey(survey));
         }
     }
 

@@ -21,7 +21,8 @@ use super::{Loader, Medium, Outcome, Store};
 use crate::entry::Entry;
 use crate::index::{Layers, Load, PinnedLeaves, Stop};
 use crate::scheduler::Dependency;
-use crate::tuning::{GENTLE_SHARE, GENTLE_SLICES, REST, SLICE_BYTES};
+use crate::summary::{Change, Summary};
+use crate::tuning::{GENTLE_SHARE, GENTLE_SLICES, REST, SLICE_BYTES, UNCLAIMED_SUMMARY_BYTES};
 use crate::{Control, Geometry, Observer};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -67,9 +68,21 @@ pub struct Walks {
     gentle_slices: u32,
     /// The observer, once it has seen the whole index.
     observer: Option<Box<dyn Observer>>,
+    /// What an earlier opening's observer knew, until one takes that over.
+    summary: Option<Summary>,
 }
 
 impl Walks {
+    pub fn new(summary: Option<Summary>) -> Self {
+        Self { summary, ..Self::default() }
+    }
+
+    /// Starts a walk over everything. It fills the cache too, and two would each load every leaf.
+    pub fn start_in_place_of_warming(&mut self, job: Job) {
+        self.walks.retain(|_, walk| !matches!(walk.job, Job::Warm));
+        self.start(job);
+    }
+
     pub fn start(&mut self, job: Job) -> WalkId {
         self.next_id += 1;
         let walk = Walk { job, from: Vec::new(), pinned: PinnedLeaves::default(), loading: false };
@@ -110,12 +123,16 @@ impl Walks {
         new: Option<&Entry>,
         geometry: &Geometry,
     ) {
+        let change =
+            Change { key, old: old.map(Entry::appearance), new: new.map(Entry::appearance) };
         if let Some(observer) = &mut self.observer {
-            tell(observer, key, old, new, geometry);
+            change.tell(&mut **observer);
+        } else if let Some(summary) = &mut self.summary {
+            summary.append(&change);
         }
         for walk in self.walks.values_mut().filter(|walk| key < &walk.from[..]) {
             match &mut walk.job {
-                Job::Observe(observer, _) => tell(observer, key, old, new, geometry),
+                Job::Observe(observer, _) => change.tell(&mut **observer),
                 Job::Audit(audit) => audit.count(key, old, new, geometry),
                 Job::Survey(survey) => survey.count(old, new, geometry),
                 _ => {}
@@ -124,27 +141,28 @@ impl Walks {
     }
 }
 
-fn tell(
-    observer: &mut Box<dyn Observer>,
-    key: &[u8],
-    old: Option<&Entry>,
-    new: Option<&Entry>,
-    geometry: &Geometry,
-) {
-    if old.map(Entry::appearance) != new.map(Entry::appearance) {
-        let [old, new] = [old, new].map(|entry| entry.map(|entry| entry.stat(geometry)));
-        observer.changed(key, old.as_ref(), new.as_ref());
-    }
-}
-
 impl Store {
-    pub fn observe(&mut self, observer: Box<dyn Observer>) -> Outcome<()> {
+    pub fn observe(&mut self, mut observer: Box<dyn Observer>) -> Outcome<()> {
         self.when_running(|store, reply| {
             store.walks.observer = None;
-            // This walk fills the cache too, and two would each load every leaf.
-            store.walks.walks.retain(|_, walk| !matches!(walk.job, Job::Observe(..) | Job::Warm));
-            store.walks.start(Job::Observe(observer, reply));
+            store.walks.walks.retain(|_, walk| !matches!(walk.job, Job::Observe(..)));
+            if store.walks.summary.take().and_then(|it| it.restore(&mut *observer)).is_some() {
+                store.stats.restored_observers += 1;
+                store.walks.observer = Some(observer);
+                store.answer(reply, Ok(()), Dependency::NONE);
+            } else {
+                store.walks.start_in_place_of_warming(Job::Observe(observer, reply));
+            }
         })
+    }
+
+    /// What a checkpoint that began now should keep for the next opening's observer.
+    pub(super) fn summary_to_keep(&mut self) -> Option<Summary> {
+        let Walks { observer, summary, .. } = &mut self.walks;
+        summary.take_if(|it| it.0.len() > UNCLAIMED_SUMMARY_BYTES);
+        let summary = observer.as_deref().map_or_else(|| summary.clone(), Summary::of)?;
+        let least_index_bytes = (summary.0.len() as u64).saturating_mul(self.config.summary_ratio);
+        (self.index.tally.bytes >= least_index_bytes).then_some(summary)
     }
 
     pub(super) fn warm_index(&mut self) {
@@ -205,7 +223,8 @@ impl Store {
             Job::Warm if !index.cache_has_room() => Stop::End,
             Job::Warm => slice(Layers::All, &mut |_, _| {}),
             Job::Observe(observer, _) => slice(Layers::All, &mut |key, value| {
-                tell(observer, key, None, Entry::decode(value).as_ref(), geometry);
+                let new = Entry::decode(value).map(|it| it.appearance());
+                Change { key, old: None, new }.tell(&mut **observer);
             }),
             Job::Audit(audit) => slice(Layers::All, &mut |key, value| {
                 audit.count(key, None, Entry::decode(value).as_ref(), geometry);
@@ -243,6 +262,10 @@ impl Store {
             Job::Warm => {}
             Job::Observe(observer, reply) => {
                 self.walks.observer = Some(observer);
+                // An idle disk would otherwise have to go through it all again after a crash.
+                if self.index.tally.bytes > self.config.checkpoint_bytes {
+                    self.checkpoints.request();
+                }
                 self.answer(reply, Ok(()), Dependency::NONE);
             }
             Job::Audit(audit) => self.end_audit(audit),

@@ -5,9 +5,9 @@ use std::ops::Range;
 use cairn_map::NodeId;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::trace;
-use cairn_sim::cluster::{Crash, ms, until};
+use cairn_sim::cluster::{Crash, Layout, ms, until};
 
-use crate::stage::{A, B, C, PARTITION, Played, Stage, WRITER, holds};
+use crate::stage::{A, B, C, PARTITION, Played, Stage, WRITER, holds, holds_with};
 
 const HELD: u32 = 600;
 /// A listing may go four times too far back, after shorter ones, and each of its keys is looked up
@@ -27,17 +27,22 @@ async fn fill(stage: &Stage) -> Played {
     put(stage, 0..HELD).await?;
     stage.until_whole().await?;
     for node in [A, B, C] {
-        let store = stage.machine(node).replicas().remove(0).store.clone();
-        let checkpoint = async || {
-            let store = store.clone();
-            stage.machine(node).perform(move |_| store.checkpoint()).await
-        };
-        checkpoint().await;
-        store.compact();
-        until("it is one run", || store.stats().index_runs == 1).await?;
-        checkpoint().await;
+        into_one_run(stage, node).await?;
     }
     stage.let_reports_pass().await;
+    Ok(())
+}
+
+async fn into_one_run(stage: &Stage, node: NodeId) -> Played {
+    let store = stage.machine(node).replicas().remove(0).store.clone();
+    let checkpoint = async || {
+        let store = store.clone();
+        stage.machine(node).perform(move |_| store.checkpoint()).await
+    };
+    checkpoint().await;
+    store.compact();
+    until("it is one run", || store.stats().index_runs == 1).await?;
+    checkpoint().await;
     Ok(())
 }
 
@@ -135,6 +140,46 @@ fn a_disk_that_missed_more_than_it_holds_gets_it_all_from_a_whole_pass() {
         put(&stage, 0..60).await?;
         let [pages, _, copies, _] = sync_c(&stage).await?;
         assert!(pages > 0 && copies == 60, "{pages} pages, {copies} copies");
+        Ok(())
+    });
+}
+
+/// With no cache, nothing reads the index to fill one.
+fn without_an_index_cache(layout: &mut Layout) {
+    layout.store.index_cache_bytes = 0;
+}
+
+#[test]
+fn a_disk_that_crashed_gets_its_vote_back_without_reading_its_index() {
+    holds_with(without_an_index_cache, async |stage| {
+        fill(&stage).await?;
+        put(&stage, HELD - 3..HELD + 3).await?;
+        stage.client(WRITER).delete("key0").await.unwrap();
+        stage.machine(C).crash(Crash::Power);
+        assert_eq!(sync_c(&stage).await?, [0; 4]);
+        let walked = stage.machine(C).replicas()[0].store.stats().walked_entries;
+        assert!(walked < u64::from(HELD), "{walked} entries");
+        Ok(())
+    });
+}
+
+#[test]
+fn tombstones_are_dropped_without_reading_the_older_runs_unless_they_have_got_there() {
+    holds(async |stage| {
+        fill(&stage).await?;
+        let store = stage.machine(C).replicas()[0].store.clone();
+        for (name, is_compacted) in [("key99", false), ("key98", true)] {
+            stage.client(WRITER).delete(name).await.unwrap();
+            if is_compacted {
+                into_one_run(&stage, C).await?;
+            }
+            let key = cairn_cluster::key::object(&stage.bucket, name).unwrap();
+            let before = store.stats().walked_entries;
+            assert!(matches!(store.peek(&key), Some(Some(_))));
+            until("it is dropped", || store.peek(&key) == Some(None)).await?;
+            let walked = store.stats().walked_entries - before;
+            assert_eq!(walked > u64::from(HELD) / 2, is_compacted, "{walked} entries");
+        }
         Ok(())
     });
 }

@@ -1,0 +1,131 @@
+//! The digests as the store's checkpoints keep them, so that an opening need not read the index.
+
+use std::collections::BTreeSet;
+
+use cairn_map::{PartitionId, Partitioner};
+use cairn_store::{Birth, Key};
+use serde::{Deserialize, Serialize};
+
+use super::{Summary, Table};
+use crate::key::Kind;
+use crate::message::Digest;
+
+/// Digests that were saved under another are worked out afresh. Raise the first number with any change
+/// to [`SavedDigests`], or to how a key's partition, slice or digest is found.
+const FORMAT: [u8; 2] = [1, Kind::ALL.len() as u8];
+/// The store is locked while they are copied.
+const MAX_DAMAGED_KEYS: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+struct SavedDigests {
+    partitioner: Partitioner,
+    partitions: Vec<SavedPartition>,
+    damaged: BTreeSet<Key>,
+}
+
+/// Empty slices are left out.
+#[derive(Serialize, Deserialize)]
+struct SavedPartition {
+    id: PartitionId,
+    entries: u64,
+    objects: Vec<(u8, Digest)>,
+    tombstones: Vec<(Birth, u8, (Digest, i64))>,
+}
+
+impl SavedPartition {
+    fn of(id: PartitionId, Summary { objects, tombstones, entries }: &Summary) -> Self {
+        let objects = (0..=u8::MAX).zip(*objects).filter(|(_, it)| *it != Digest::default());
+        let tombstones = tombstones.iter().map(|(&(born, slice), &sum)| (born, slice as u8, sum));
+        Self { id, entries: *entries, objects: objects.collect(), tombstones: tombstones.collect() }
+    }
+
+    fn into_summary(self) -> Box<Summary> {
+        let mut summary = Summary::empty();
+        summary.entries = self.entries;
+        for (slice, digest) in self.objects {
+            summary.objects[usize::from(slice)] = digest;
+        }
+        let tombstones = self.tombstones.into_iter();
+        summary.tombstones =
+            tombstones.map(|(born, slice, sum)| ((born, slice.into()), sum)).collect();
+        summary
+    }
+}
+
+impl Table {
+    pub(super) fn save(&self) -> Option<Vec<u8>> {
+        let tally = self.tally.lock();
+        // A later release may know those keys, and must then count them.
+        if tally.has_unknown_keys || tally.damaged.len() > MAX_DAMAGED_KEYS {
+            return None;
+        }
+        let mut partitions =
+            Vec::from_iter(tally.partitions.iter().map(|(&id, it)| SavedPartition::of(id, it)));
+        partitions.sort_by_key(|it| it.id);
+        let (partitioner, damaged) = (self.partitioner, tally.damaged.clone());
+        postcard::to_extend(&SavedDigests { partitioner, partitions, damaged }, FORMAT.to_vec())
+            .ok()
+    }
+
+    /// Fills an empty table, unless what was saved is for other partitions.
+    pub(super) fn restore(&self, saved: &[u8]) -> Option<()> {
+        let saved: SavedDigests = postcard::from_bytes(saved.strip_prefix(&FORMAT)?).ok()?;
+        (saved.partitioner == self.partitioner).then_some(())?;
+        tracing::debug!(path = "digests-restored");
+        let mut tally = self.tally.lock();
+        tally.damaged = saved.damaged;
+        for partition in saved.partitions {
+            tally.entries += partition.entries;
+            tally.partitions.insert(partition.id, partition.into_summary());
+        }
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use cairn_map::{ClusterId, Epoch, Map};
+    use cairn_store::{Appearance, Form, Observer, Version};
+
+    use super::super::Watcher;
+    use super::*;
+
+    fn watcher(partitions: u32) -> Watcher {
+        let partitioner = Map::new(ClusterId(1), (2, 3)).partitioner().split_to(partitions);
+        Watcher(Arc::new(Table { partitioner, made_at: Epoch(1), tally: Default::default() }))
+    }
+
+    fn filled() -> Watcher {
+        let mut watcher = watcher(2);
+        for nth in 0..6 {
+            let form = [Form::Object, Form::Tombstone, Form::Damaged][usize::from(nth % 3)];
+            let entry = Appearance { version: Version::from_words([nth.into(); 5]), form };
+            watcher.changed(&[0, 0, 0, 0, 0, 0, 0, 1, 0, 0, b'a' + nth], None, Some(entry));
+        }
+        watcher
+    }
+
+    fn contents(Watcher(table): &Watcher) -> impl PartialEq + use<> {
+        let of = |id| ([0, 2].map(|it| table.slices(id, Epoch(it))), table.entries(id));
+        ([0, 1].map(PartitionId).map(of), table.all_entries(), table.tally.lock().damaged.clone())
+    }
+
+    #[test]
+    fn digests_and_damage_are_restored_but_not_after_a_split_or_from_another_format() {
+        let (mut saved, mut restored) = (filled().save().unwrap(), watcher(2));
+        assert!(restored.restore(&saved) && contents(&restored) == contents(&filled()));
+        assert_eq!(restored.0.tally.lock().damaged.len(), 2);
+        assert!(!watcher(4).restore(&saved));
+        saved[0] += 1;
+        assert!(!watcher(2).restore(&saved));
+    }
+
+    /// If this fails, raise [`FORMAT`].
+    #[test]
+    fn saved_digests_have_their_recorded_bytes() {
+        let saved = filled().save().unwrap();
+        cairn_samples::Samples::default().with("digests", &saved[FORMAT.len()..]).check("digests");
+    }
+}
