@@ -45,9 +45,14 @@ pub const FILLED_PER_SAVED: u64 = 2;
 
 /// How many copies may be written and not yet in the index. More share a flush, and take memory.
 pub const MOVES_IN_FLIGHT: usize = 8;
-/// A reverse index covers at most about so many entries, and this share of the disk. A larger one
-/// spares passes over the index, but takes memory, and its choice of victims goes stale.
-pub const REVERSE_INDEX_ENTRIES: u64 = 128 * 1024;
+/// A reverse index covers at most about so many of an index's `entries`. Each takes a pass over the
+/// index, so with a fixed size the cost of a scrub would grow with the square of the keys.
+pub fn reverse_index_entries(entries: u64) -> u64 {
+    (entries / 64).max(128 * 1024)
+}
+
+/// It also covers at most this share of the disk. A larger one spares passes over the index, but takes
+/// memory, and its choice of victims goes stale.
 pub const REVERSE_INDEX_SHARE: u32 = 8;
 /// Extents of padding are collected once there is this much of them. Later, their entries would
 /// have left the newest runs, and finding them would cost passes over the whole index.

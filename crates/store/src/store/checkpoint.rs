@@ -47,6 +47,8 @@ pub struct Checkpoints {
     generation: u64,
     completed: u64,
     closer: Option<Reply<u64>>,
+    /// In this opening. From then on the log must say what each write replaces.
+    pub have_kept_a_summary: bool,
 }
 
 impl Checkpoints {
@@ -61,6 +63,7 @@ impl Checkpoints {
             generation,
             completed: 0,
             closer: None,
+            have_kept_a_summary: false,
         }
     }
 
@@ -158,9 +161,11 @@ impl Store {
         };
         self.index.frozen = Some(std::mem::take(&mut self.index.memtable));
         let run = Run::new(self.index.next_run_id(), self.medium.extents.clock);
+        let summary = self.summary_to_keep();
+        self.checkpoints.have_kept_a_summary |= summary.is_some();
         self.checkpoints.running = Some(Checkpoint {
             manifest,
-            summary: self.summary_to_keep(),
+            summary,
             logged: self.log.dependency(),
             builder: RunBuilder::new(run, self.config.leaf_bytes),
             published,

@@ -19,7 +19,7 @@ use crate::entry::Entry;
 use crate::extent::Role;
 use crate::place::{ExtentId, Place};
 use crate::probe::ATTEMPTS;
-use crate::tuning::{REVERSE_INDEX_ENTRIES, REVERSE_INDEX_SHARE};
+use crate::tuning::{REVERSE_INDEX_SHARE, reverse_index_entries};
 use crate::{Edge, Geometry};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -128,10 +128,10 @@ impl Store {
     ) -> Vec<ExtentId> {
         let table = &self.medium.extents;
         let bytes_per_entry = table.live_bytes / self.index.tally.entries.max(1);
-        let mut bytes = 0;
+        let (mut bytes, most_entries) = (0, reverse_index_entries(self.index.tally.entries));
         let fitting = extents.iter().take_while(|&&extent| {
             bytes += table[extent].usage.live_bytes;
-            bytes <= REVERSE_INDEX_ENTRIES.saturating_mul(bytes_per_entry)
+            bytes <= most_entries.saturating_mul(bytes_per_entry)
         });
         let most = (self.medium.geometry.extents() / REVERSE_INDEX_SHARE) as usize;
         let count = fitting.count().clamp(1, most);
