@@ -43,4 +43,5 @@ pub use config::{Config, ConfigError};
 pub use guard::MAX_SKEW_S;
 pub use listener::{GRACE, Handler, Listener};
 pub use metadata::of_content_type;
+pub use operations::is_valid_bucket_name;
 pub use server::Server;

@@ -141,6 +141,15 @@ pub enum Command {
         #[arg(action = clap::ArgAction::Set)]
         allowed: bool,
     },
+    /// Creates a bucket. Then `grant` keys their rights on it
+    CreateBucket {
+        /// Its name
+        name: String,
+        /// Keep keys that share their first N path segments on the same three disks, so that listing
+        /// such a folder asks only those. No folder should fill much of a disk. It cannot be changed
+        #[arg(long, value_name = "N", default_value_t = 0)]
+        grouping_depth: u8,
+    },
     /// Revokes an access key
     RevokeKey {
         /// The key's id
@@ -195,6 +204,9 @@ pub struct Status {
     pub buckets: Vec<String>,
     /// The names of those that anybody may read.
     pub public_buckets: Vec<String>,
+    /// The grouping depth of each bucket that has one, by name.
+    #[serde(default)]
+    pub grouping_depths: BTreeMap<String, u8>,
     /// Without their secrets.
     pub keys: Vec<KeyStatus>,
 }

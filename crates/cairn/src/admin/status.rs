@@ -47,6 +47,9 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         nodes,
         buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
         public_buckets: public.map(|bucket| bucket.name.clone()).collect(),
+        grouping_depths: (map.buckets().filter(|bucket| bucket.grouping_depth > 0))
+            .map(|bucket| (bucket.name.clone(), bucket.grouping_depth))
+            .collect(),
         keys: key_statuses(&map),
     })
 }

@@ -260,6 +260,7 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::NeverRestored { promised: false }
         | Command::Scrub
         | Command::CreateKey { .. }
+        | Command::CreateBucket { .. }
         | Command::Grant { .. }
         | Command::Withdraw { .. }
         | Command::MayCreateBuckets { .. } => return None,

@@ -160,7 +160,9 @@ fn disk_cells(disk: &DiskStatus) -> [String; 7] {
 pub fn buckets(status: &Status) -> String {
     let lines = status.buckets.iter().map(|name| {
         let is_public = status.public_buckets.contains(name);
-        if is_public { format!("{name}  (anybody may read it)") } else { name.clone() }
+        let access = if is_public { "  (anybody may read it)" } else { "" };
+        let depth = status.grouping_depths.get(name).map(|it| format!("  (grouping depth {it})"));
+        format!("{name}{access}{}", depth.unwrap_or_default())
     });
     lines.collect::<Vec<_>>().join("\n")
 }

@@ -132,3 +132,17 @@ fn a_grant_that_was_abandoned_at_a_paused_node_does_not_follow_a_withdrawal() {
     assert!(guest.get("key").is_err(), "the right is back");
     assert!(answer.contains("the connection was closed"), "{answer}");
 }
+
+#[test]
+fn an_operator_creates_a_grouped_bucket_and_sees_its_depth() {
+    let cluster = Cluster::dev(&[]);
+    cluster.admin(&["create-bucket", "photos", "--grouping-depth", "2"]).unwrap();
+    cluster.admin(&["create-bucket", "plain"]).unwrap();
+    assert_eq!(cluster.admin(&["buckets"]).unwrap().trim(), "photos  (grouping depth 2)\nplain");
+    cluster.s3(1, "photos").put("users/ann/key", b"bytes").unwrap();
+    for (name, reason) in
+        [("photos", "exists, with a grouping depth of 2"), ("No_Good", "allows no")]
+    {
+        assert!(cluster.admin(&["create-bucket", name]).unwrap_err().contains(reason));
+    }
+}

@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, Either, select};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
-use super::Node;
+use super::{Node, batches};
 use crate::message::{LeaseId, Op, Opener, Refusal, Reply, Request, Response};
 use crate::policy::Cost;
 use crate::route::{MAX_SEATS, Route, Seat};
@@ -44,7 +44,11 @@ impl Node {
         seat: Seat,
         op: Op,
     ) -> BoxFuture<'static, Response> {
-        self.call(route.disks[seat].node, Request::Replica(route.target(seat), op))
+        let (to, target) = (route.disks[seat].node, route.target(seat));
+        match batches::is_gathering(&op) {
+            true => batches::gather(to, target, op),
+            false => self.call(to, Request::Replica(target, op)),
+        }
     }
 
     /// The same for a caller that may not poll the answer for long. A call to this node's own disk

@@ -129,7 +129,7 @@ async fn a_listing_over_tombstones_asks_for_longer_pages_only_while_there_is_mem
         assert_eq!(list_all(&stage, query).await, Ok(Vec::new()));
         stage.calls("Scan").await.len() / 3
     };
-    assert_eq!(rounds().await, 5);
+    assert_eq!(rounds().await, 3);
     let memory = &stage.client.long_rounds;
     let _others = memory.take(memory.limit());
     assert_eq!(rounds().await, 1000usize.div_ceil(64));

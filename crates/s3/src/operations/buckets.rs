@@ -154,6 +154,11 @@ impl Operations {
     }
 }
 
+/// Whether S3 lets a new bucket have this name.
+pub fn is_valid_bucket_name(name: &str) -> bool {
+    s3s::path::check_bucket_name(name) && is_free_to_take(name)
+}
+
 /// The rules for names that `s3s` does not know.
 fn is_free_to_take(name: &str) -> bool {
     !(RESERVED_PREFIXES.iter().any(|prefix| name.starts_with(prefix))

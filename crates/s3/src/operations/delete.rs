@@ -24,7 +24,9 @@ use crate::guard::Permit;
 const MAX_KEYS_A_BATCH: usize = 1000;
 
 /// Enough for a batch's deletes to share flushes, and too few to crowd other requests out.
-pub const DELETES_IN_FLIGHT: usize = 128;
+const DELETES_IN_FLIGHT: usize = 128;
+/// In a large cluster it takes so many for each node, or few of them would share a call.
+const DELETES_PER_NODE: usize = 8;
 
 /// The delete marker that a delete has added or removed, if any.
 type Outcome = S3Result<Option<VersionId>>;
@@ -51,11 +53,11 @@ impl Operations {
             return Err(s3_error!(MalformedXML, "a batch has 1 to {MAX_KEYS_A_BATCH} keys"));
         }
         let (permit, objects) = (permit(&request.extensions), &batch.objects);
-        let mut outcomes = stream::iter(in_turns(objects))
+        let deletes = stream::iter(in_turns(objects))
             .map(|places| self.delete_in_turn(permit, objects, places))
-            .buffer_unordered(DELETES_IN_FLIGHT)
-            .concat()
-            .await;
+            .buffer_unordered(self.deletes_in_flight())
+            .concat();
+        let mut outcomes = self.coordinator.node().in_batches(deletes).await;
         outcomes.sort_by_key(|(place, _)| *place);
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for ((_, outcome), object) in outcomes.into_iter().zip(batch.objects) {
@@ -81,6 +83,11 @@ impl Operations {
         }
         let (deleted, errors) = (Some(deleted), Some(errors));
         Ok(S3Response::new(DeleteObjectsOutput { deleted, errors, ..Default::default() }))
+    }
+
+    pub(super) fn deletes_in_flight(&self) -> usize {
+        let nodes = self.coordinator.node().peek_map().node_count();
+        (nodes * DELETES_PER_NODE).clamp(DELETES_IN_FLIGHT, MAX_KEYS_A_BATCH)
     }
 
     /// Deletes those of `objects` that are at these places, all of one key.

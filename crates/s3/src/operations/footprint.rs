@@ -9,7 +9,6 @@ use s3s::{S3Result, s3_error};
 
 use super::Operations;
 use super::complete::SEARCHED_VERSIONS;
-use super::delete::DELETES_IN_FLIGHT;
 use super::direct::parameter;
 use super::list::page_size;
 use super::uploads::MAX_PARTS;
@@ -74,7 +73,7 @@ impl Operations {
                 parts_bytes(MAX_PARTS.into()).max(search_bytes)
             }
             "DeleteObjects" => {
-                let in_flight = (elements / 2).min(DELETES_IN_FLIGHT as u64);
+                let in_flight = (elements / 2).min(self.deletes_in_flight() as u64);
                 ESCAPED_BYTES * xml.len() as u64 + in_flight * DELETE_BYTES
             }
             _ => 0,

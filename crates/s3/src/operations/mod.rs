@@ -32,6 +32,7 @@ use hyper::http::Extensions;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
+pub use self::buckets::is_valid_bucket_name;
 pub use self::map_changes::Pacer;
 use crate::Config;
 use crate::guard::{Permit, Submission};

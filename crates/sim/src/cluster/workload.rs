@@ -146,6 +146,9 @@ impl Workload {
         match self.mix[dice::within(0..self.mix.len())] {
             Request::Put => client.put(&name, size_up_to(self.longest_windows)).await.map(drop),
             Request::Multipart => upload_in_parts(world, client, &name).await,
+            Request::Delete if dice::chance(0.2) => {
+                client.delete_all(vec![name, Self::name(dice::within(0..self.keys))]).await
+            }
             Request::Delete => client.delete(&name).await,
             Request::Conditional => write_on_a_condition(client, &name).await,
             Request::Get => client.get(&name).await.map(drop),

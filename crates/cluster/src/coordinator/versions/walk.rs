@@ -157,7 +157,7 @@ impl Coordinator {
             let ended_by = self.walk_round(&scope, &quorum_scan, &mut walker).await?;
             // A disk that has skipped too much may do so again, and each time would take a round.
             may_skip = ended_by == Skip::Rest;
-            batch = (batch * 2).min(MAX_BATCH);
+            batch = self.longer_batch(&scope, batch);
         }
         Ok(was_in_doubt)
     }

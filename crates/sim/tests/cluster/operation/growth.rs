@@ -17,7 +17,7 @@ const SERVED: &str = "requests served while growing";
 const SCANS: &str = "disks asked for a page";
 
 /// Production's timeouts, so that a request fails only if it would there.
-fn layout(nodes: u32, grouping_depth: u8) -> Layout {
+pub fn layout(nodes: u32, grouping_depth: u8) -> Layout {
     let plain = Layout::plain(nodes);
     let Config { quorum_timeout, behind_after, min_hedge, breaker_cooldown, .. } =
         Config::default();
@@ -119,7 +119,7 @@ fn listing_a_users_folder_asks_three_disks_of_twenty_if_the_bucket_groups_it() {
         assert!(cairn_cluster::Frame::is_request_name("Scan"));
         let _watch = world.network.hold(move |message| {
             if message.from == from && message.to != REGISTRY && (message.text)().contains("Scan") {
-                trace::count(SCANS);
+                (message.text)().matches("Scan(").for_each(|_| trace::count(SCANS));
             }
             false
         });

@@ -76,8 +76,7 @@ fn nor_do_many_stale_folders_take_a_round_each() {
 }
 
 #[test]
-#[should_panic(expected = "all say: the listing has waited for a read of each stale key")]
-fn known_issue_a_listing_reads_each_stale_key_singly() {
+fn a_listing_does_not_read_each_stale_key_singly() {
     holds(async |stage| {
         list_beside_a_stale_disk(stage, in_one_folder, &[], &["a/", "c/"]).await?;
         let reads = trace::counted(READS);

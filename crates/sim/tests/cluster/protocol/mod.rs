@@ -1,6 +1,7 @@
 //! Gets, puts, conditional writes and listings, when their steps race or are cut short.
 
 pub mod answered_writes;
+pub mod batches;
 pub mod conditions;
 pub mod counterexamples;
 pub mod failed_completions;
