@@ -134,3 +134,47 @@ async fn a_listing_over_tombstones_asks_for_longer_pages_only_while_there_is_mem
     let _others = memory.take(memory.limit());
     assert_eq!(rounds().await, 1000usize.div_ceil(64));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_grouped_bucket_on_many_unequal_disks_lists_just_as_a_plain_one() {
+    const DISKS: u32 = 32;
+    let seats = (0..DISKS).map(|first| [0, 1, 7].map(|next| (first + next) % DISKS + 1)).collect();
+    let mut stage = Stage::with(DISKS, seats, Stage::config()).await;
+    stage.client.create_bucket("grouped", 1, Default::default()).await.unwrap();
+    let twins = [stage.bucket.clone(), stage.client.bucket("grouped").await.unwrap()];
+    for phase in 0..3 {
+        for bucket in twins.iter().filter(|_| phase == 1) {
+            stage.bucket = bucket.clone();
+            stage.set_versioning(cairn_map::Versioning::Enabled).await;
+        }
+        for _ in 0..400 {
+            let [folder, inner, file, away, deletes] =
+                [20, 5, 4, 60, 4].map(|it| stage.world.random() % it);
+            let name = format!("{}/{inner}-{file}", folder * folder / 20);
+            stage.down(&[away as u32]);
+            for bucket in &twins {
+                stage.bucket = bucket.clone();
+                match deletes {
+                    0 => drop(stage.client.delete(bucket, &name).await.unwrap()),
+                    _ => drop(stage.put(&name, &body(0, 1)).await.unwrap()),
+                }
+            }
+        }
+        for delimiter in [None, Some("-"), Some("3")] {
+            for (limit, of_versions) in [(17, false), (23, true), (150, false), (300, true)] {
+                stage.down(&[(stage.world.random() % 60) as u32]);
+                let delimiter = delimiter.map(String::from);
+                let (query, mut listings) =
+                    (ListQuery { delimiter, limit, ..Default::default() }, Vec::new());
+                for bucket in &twins {
+                    stage.bucket = bucket.clone();
+                    let lines = super::versions::list(&stage, query.clone(), of_versions).await;
+                    let without_id = lines.into_iter().map(|(name, it)| (name, it.map(|it| it.1)));
+                    listings.push(Vec::from_iter(without_id));
+                }
+                assert!(listings[0].len() > 50 && listings[0] == listings[1], "{phase}: {query:?}");
+            }
+        }
+        stage.down(&[]);
+    }
+}

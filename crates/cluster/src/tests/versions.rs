@@ -39,7 +39,7 @@ async fn put_if(
 /// A name or common prefix, and of a version its id and whether it is the latest.
 type Line = (String, Option<(VersionId, bool)>);
 
-async fn list(stage: &Stage, mut query: ListQuery, of_versions: bool) -> Vec<Line> {
+pub(super) async fn list(stage: &Stage, mut query: ListQuery, of_versions: bool) -> Vec<Line> {
     let (mut lines, mut after_id) = (Vec::new(), None);
     loop {
         let (entries, prefixes): (Vec<Line>, _);
