@@ -124,7 +124,7 @@ mod tests {
 
     /// If this fails, raise [`FORMAT`].
     #[test]
-    fn saved_digests_have_their_recorded_bytes() {
+    fn samples_of_saved_digests_have_their_recorded_bytes() {
         let saved = filled().save().unwrap();
         cairn_samples::Samples::default().with("digests", &saved[FORMAT.len()..]).check("digests");
     }
