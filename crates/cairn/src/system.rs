@@ -85,6 +85,17 @@ pub fn allow_many_files() {
     let _else_it_grows_later = fcntl_dupfd_cloexec(std::io::stderr(), highest as i32);
 }
 
+/// Each thread's start calls glibc's allocator, which would reserve 64 MiB of address space for it.
+/// Slow disks take a hundred threads, and nothing that is busy uses that allocator but TLS.
+#[cfg_attr(target_env = "gnu", expect(unsafe_code, reason = "no safe wrapper has `mallopt`"))]
+pub fn use_few_arenas() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it takes no pointer, and no other thread has started.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 8);
+    }
+}
+
 /// How many files and sockets this process may have open.
 pub fn file_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
@@ -135,6 +146,18 @@ pub async fn retry_bind<T>(bind: impl AsyncFn() -> std::io::Result<T>) -> std::i
 pub fn make_private_folder(path: &Path) -> Result<()> {
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
     made.with_context(|| format!("cannot make the folder {}", path.display()))
+}
+
+/// Where `cairn dev` writes a node's process id, in its `state_dir`.
+pub const PID_FILE: &str = "pid";
+
+/// Has the [`PID_FILE`] in `folder`, if there is one, name this process.
+pub fn renew_pid_file(folder: &Path) -> Result<()> {
+    let (path, pid) = (folder.join(PID_FILE), std::process::id().to_string());
+    match fs::read_to_string(&path) {
+        Ok(old) if old.trim() != pid => crate::secrets::write_private(&path, pid + "\n"),
+        _ => Ok(()),
+    }
 }
 
 /// Says that a folder is in use, and by which process, for exactly as long as that process lives.

@@ -4,6 +4,7 @@ mod client;
 mod safe_to_stop;
 mod tables;
 mod verify;
+mod wait;
 
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
@@ -21,8 +22,6 @@ use crate::config::Config;
 use crate::manifest::Manifest;
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
-/// The controller starts moves in waves, so one quiet look does not mean that it has finished.
-const QUIET_LOOKS: u32 = 3;
 /// How long `wait` gives nodes that have only just been started to answer at all.
 const START_TIME: Duration = Duration::from_secs(60);
 
@@ -76,7 +75,11 @@ enum Action {
     Keys,
     /// Shows the progress of rebuilds and moves until they are over and the cluster is whole
     #[command(visible_alias = "rebuild")]
-    Wait,
+    Wait {
+        /// Fail if that takes longer than this, such as 90s or 4h [default: no limit]
+        #[arg(long, value_name = "TIME", value_parser = cairn_units::duration)]
+        timeout: Option<Duration>,
+    },
     /// Says whether a node or a zone can stop with every key still served. Exits with 0 if so, and 3 if not
     SafeToStop(safe_to_stop::SafeToStopArgs),
     #[command(flatten)]
@@ -84,6 +87,10 @@ enum Action {
 }
 
 pub fn run(args: AdminArgs) -> Result<ExitCode> {
+    let progress = wait::Progress::default();
+    if let Action::Wait { timeout: Some(timeout) } = args.action {
+        progress.fail_after(timeout);
+    }
     let (client, status) = connect(&args)?;
     match &args.action {
         Action::SafeToStop(question) => return question.run(&args, &client),
@@ -101,8 +108,8 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
             args.show(&location, tables::location(&location))
         }
         Action::Keys => args.show(&status.keys, tables::keys(&status)),
-        Action::Wait => {
-            let status = wait(&client, status)?;
+        Action::Wait { .. } => {
+            let status = wait::until_whole(&client, status, &progress)?;
             args.show(&status, tables::headline(&status))
         }
         Action::Command(command) => {
@@ -189,7 +196,7 @@ fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
     };
     let began = Instant::now();
     let mut found = first_to_answer(&clients);
-    if let (Action::Wait, Err(error)) = (&args.action, &found) {
+    if let (Action::Wait { .. }, Err(error)) = (&args.action, &found) {
         eprintln!("{error}\nTrying again for {START_TIME:?}.");
         while found.is_err() && began.elapsed() < START_TIME {
             std::thread::sleep(POLL_EVERY);
@@ -270,6 +277,8 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::CreateKey { .. }
         | Command::CreateBucket { .. }
         | Command::Grant { .. }
+        | Command::ImportKey { .. }
+        | Command::SetPublic { .. }
         | Command::Withdraw { .. }
         | Command::MayCreateBuckets { .. } => return None,
     })
@@ -282,27 +291,6 @@ fn confirm(warning: &str) -> Result<()> {
     std::io::stdin().read_line(&mut answer)?;
     ensure!(answer.trim() == "yes", "nothing was done");
     Ok(())
-}
-
-fn wait(client: &AdminClient, mut status: Status) -> Result<Status> {
-    let style =
-        ProgressStyle::with_template("{bar:30} {pos}/{len} partitions, {eta} left  {wide_msg}")?;
-    let bar = ProgressBar::new(0).with_style(style);
-    let mut quiet_looks = 0;
-    loop {
-        let left = status.to_move as u64;
-        quiet_looks = if left == 0 && status.troubles.is_empty() { quiet_looks + 1 } else { 0 };
-        if quiet_looks == QUIET_LOOKS {
-            bar.finish_and_clear();
-            return Ok(status);
-        }
-        let length = bar.length().unwrap_or(0).max(bar.position() + left);
-        bar.set_length(length);
-        bar.set_position(length - left);
-        bar.set_message(status.troubles.first().cloned().unwrap_or_default());
-        std::thread::sleep(POLL_EVERY);
-        status = client.status()?;
-    }
 }
 
 /// The scrub goes on if this is interrupted.
