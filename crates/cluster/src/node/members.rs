@@ -44,8 +44,10 @@ impl Node {
         seat: Seat,
         op: Op,
     ) -> BoxFuture<'static, Response> {
-        let (to, target) = (route.disks[seat].node, route.target(seat));
-        match batches::is_gathering(&op) {
+        let (member, target) = (&route.disks[seat], route.target(seat));
+        let to = member.node;
+        // A disk that is behind may be hung, and its node's other disks would wait for it each time.
+        match batches::is_gathering(&op) && member.presence == Presence::Up && !member.excused {
             true => batches::gather(to, target, op),
             false => self.call(to, Request::Replica(target, op)),
         }
