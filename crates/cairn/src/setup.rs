@@ -6,6 +6,7 @@ use std::net::{IpAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 use cairn_map::registry::{Etcd, Registry};
 use cairn_map::{Change, REPLICAS};
 
@@ -52,6 +53,13 @@ pub struct SetupArgs {
     /// Where each node keeps its copy of the map
     #[arg(long, value_name = "PATH", default_value = "/var/lib/cairn/{name}")]
     state_dir: String,
+    // Off by default: see `Storage::flash_cache_size`, and `journal/a-read-cache-on-flash.md`.
+    /// Each node's read cache on flash, in the file flash-cache [default: 0]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
+    flash_cache_size: Option<ByteSize>,
+    /// The folder of that file. {name} stands for the node's name [default: --state-dir]
+    #[arg(long, value_name = "PATH", requires = "flash_cache_size")]
+    flash_cache_dir: Option<String>,
     /// The S3 port of hosts that name none. The next two are used too
     #[arg(long, value_name = "P", default_value_t = 9000)]
     port: u16,
@@ -193,6 +201,12 @@ fn draft(args: &SetupArgs, machine: &Machine, machines: usize) -> Draft {
     draft.set("secret_file", SECRET_FILE);
     draft.set("admin_token_file", TOKEN_FILE);
     draft.set("disks", args.disks.iter().map(own).collect::<Vec<_>>());
+    if let Some(size) = args.flash_cache_size {
+        draft.set("storage.flash_cache_size", format!("{}B", size.0));
+    }
+    if let Some(folder) = &args.flash_cache_dir {
+        draft.set("storage.flash_cache_dir", own(folder));
+    }
     draft.listen(machine.ip, machine.port);
     if args.tls {
         draft.secure(&format!("{}.tls", machine.name), authority::CERTIFICATE_FILE);

@@ -15,6 +15,8 @@ const SLOWEST_COPY_BYTES_PER_MS: u64 = 5000;
 pub struct Config {
     /// Memory for cached object bytes.
     pub cache_bytes: u64,
+    /// The most that is written to a flash cache, which bounds its wear.
+    pub flash_write_bytes_per_second: u64,
     /// Memory for the bodies that this node is passing to or from its clients. Requests beyond it
     /// are refused as overload.
     pub transfer_bytes: u64,
@@ -74,6 +76,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             cache_bytes: 256 * MIB,
+            flash_write_bytes_per_second: 32 * MIB,
             transfer_bytes: 1024 * MIB,
             lead_bytes: 12 * Self::LEAD_BYTES_PER_DISK,
             disk_queue_bytes: 128 * MIB,

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 macro_rules! events {
     ($($variant:ident $name:literal $help:literal,)*) => {
-        /// Something worth counting. None happens on every request, so the counts can be shared.
+        /// Something worth counting. None happens on every request from memory, so the counts can be shared.
         #[derive(Debug, Clone, Copy)]
         pub(crate) enum Event {
             $(#[doc = $help] $variant,)*
@@ -51,12 +51,25 @@ events! {
     BackgroundPause "background_pauses" "Times that background work left the processors to clients",
     CopiedByte "copied_bytes" "Bytes of objects that rounds have brought to this node's disks",
     HandOver "handed_over" "Writes that a former member gave to a member which lacked them",
+    FlashHit "flash_hits" "Reads that the flash cache served",
+    FlashMiss "flash_misses" "Reads that it could not serve",
+    FlashTimeout "flash_timeouts" "Reads that went to a disk because the flash cache was slow",
+    FlashDamage "flash_damaged_entries" "Entries of the flash cache that failed their checksums",
+    FlashError "flash_errors" "Reads, writes and flushes of the flash cache that failed",
+    FlashWrittenByte "flash_written_bytes" "Bytes written to the flash cache",
+    FlashCopiedByte "flash_copied_bytes" "Of those, bytes of entries that it had already, and kept",
     LoneRead "lone_reads" "Reads and rounds of listings that one replica answered without a quorum",
     Expiry "expired_uploads" "Abandoned multipart uploads removed",
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Counters([AtomicU64; EVENTS.len()]);
+
+impl Default for Counters {
+    fn default() -> Self {
+        Self([const { AtomicU64::new(0) }; EVENTS.len()])
+    }
+}
 
 impl Counters {
     pub fn add(&self, event: Event, count: u64) {

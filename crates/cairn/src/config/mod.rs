@@ -27,6 +27,9 @@ use crate::{secrets, system};
 
 const SMALLEST_DISK: ByteSize = ByteSize::mib(64);
 const INDEX_MEMORY_SHARE: u64 = 4;
+const SMALLEST_FLASH_CACHE: ByteSize = ByteSize::mib(8);
+/// A flash cache takes about one byte of memory for so many of its own.
+const FLASH_BYTES_PER_MEMORY_BYTE: u64 = 1000;
 
 /// Paths in it are absolute, and its settings agree with each other.
 #[derive(Deserialize)]
@@ -73,6 +76,14 @@ pub struct Listen {
 pub struct Storage {
     #[serde(deserialize_with = "some_capacity")]
     pub cache_size: Option<ByteSize>,
+    /// Serves most gets from copies on flash, and so spares hard disks their seeks. Off by default,
+    /// as only the operator knows how much flash there is. Set it if the disks are hard disks.
+    /// `journal/a-read-cache-on-flash.md` has what it gains.
+    #[serde(deserialize_with = "some_capacity")]
+    pub flash_cache_size: Option<ByteSize>,
+    pub flash_cache_dir: Option<PathBuf>,
+    #[serde(deserialize_with = "some_capacity")]
+    pub flash_cache_write_rate: Option<ByteSize>,
     #[serde(deserialize_with = "some_capacity")]
     pub index_cache_size: Option<ByteSize>,
     #[serde(deserialize_with = "some_capacity")]
@@ -148,10 +159,9 @@ impl Config {
             }
         })?;
         let files = [&mut config.state_dir, &mut config.secret_file, &mut config.admin_token_file];
+        let files = files.into_iter().chain(&mut config.storage.flash_cache_dir);
         let tls = config.tls.iter_mut().flat_map(TlsSettings::paths_mut);
-        for path in
-            files.into_iter().chain(tls).chain(&mut config.disks).chain(config.registry.paths_mut())
-        {
+        for path in files.chain(tls).chain(&mut config.disks).chain(config.registry.paths_mut()) {
             *path = folder.join(&path).components().collect();
         }
         config.validate()?;
@@ -188,7 +198,20 @@ impl Config {
             self.storage.cache_size.is_none_or(|size| size <= memory),
             "`storage.cache_size` is more than this machine's memory, which is {memory}"
         );
+        ensure!(
+            self.flash_cache()
+                .is_none_or(|(_, bytes)| bytes / FLASH_BYTES_PER_MEMORY_BYTE <= memory.0 / 2),
+            "`storage.flash_cache_size` needs a thousandth of itself in memory, and may have half of this machine's {memory}; lower it"
+        );
         Ok(())
+    }
+
+    /// The file of the flash cache and its size, if there is to be one. Its name is fixed, so that a
+    /// wrong setting cannot have another file written over.
+    pub fn flash_cache(&self) -> Option<(PathBuf, u64)> {
+        let size = self.storage.flash_cache_size.filter(|size| size.0 > 0)?;
+        let folder = self.storage.flash_cache_dir.as_ref().unwrap_or(&self.state_dir);
+        Some((folder.join("flash-cache"), size.0))
     }
 
     pub fn credentials(&self) -> Result<Credentials> {
@@ -217,6 +240,8 @@ impl Config {
     pub fn data_path(&self) -> cairn_cluster::Config {
         let mut config = cairn_cluster::Config::default();
         set(&mut config.cache_bytes, self.storage.cache_size.map(|size| size.0));
+        let flash_rate = self.storage.flash_cache_write_rate;
+        set(&mut config.flash_write_bytes_per_second, flash_rate.map(|rate| rate.0));
         set(&mut config.transfer_bytes, self.storage.transfer_memory.map(|size| size.0));
         config.lead_bytes =
             self.disks.len().max(1) as u64 * cairn_cluster::Config::LEAD_BYTES_PER_DISK;
@@ -326,6 +351,18 @@ impl Storage {
         ensure!(
             self.transfer_memory.is_none_or(|size| size >= ByteSize::mib(16)),
             "`storage.transfer_memory` must be at least 16 MiB"
+        );
+        ensure!(
+            self.flash_cache_size.is_none_or(|size| size.0 == 0 || size >= SMALLEST_FLASH_CACHE),
+            "`storage.flash_cache_size` must be 0, or at least {SMALLEST_FLASH_CACHE}"
+        );
+        ensure!(
+            self.flash_cache_dir.is_none() || self.flash_cache_size.is_some(),
+            "`storage.flash_cache_dir` has no effect alone; set `storage.flash_cache_size` too"
+        );
+        ensure!(
+            self.flash_cache_write_rate.is_none_or(|rate| rate >= ByteSize::mib(1)),
+            "`storage.flash_cache_write_rate` must be at least 1 MiB"
         );
         Ok(())
     }

@@ -128,9 +128,11 @@ impl DevFolder {
             draft.set("registry.prefix", format!("/cairn-dev-{:016x}", memory.founding.lineage));
         }
         draft.set("storage.file_size", bytes(memory.disk_bytes));
-        for (name, size) in
-            [("extent", memory.extent_bytes), ("cache", args.cache_size.map(|size| size.0))]
-        {
+        for (name, size) in [
+            ("extent", memory.extent_bytes),
+            ("cache", args.cache_size.map(|size| size.0)),
+            ("flash_cache", args.flash_cache_size.map(|size| size.0)),
+        ] {
             if let Some(size) = size {
                 draft.set(&format!("storage.{name}_size"), bytes(size));
             }

@@ -24,7 +24,7 @@ const RAISE_LEVEL_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(
-    after_help = "The folder remembers --nodes, --disks, the sizes, --etcd and --never-restored. Raise --nodes or --disks to grow the cluster."
+    after_help = "The folder remembers --nodes, --disks, --disk-size, --extent-size, --etcd and --never-restored. Raise --nodes or --disks to grow the cluster."
 )]
 pub struct DevArgs {
     /// The folder for all state and logs
@@ -45,6 +45,10 @@ pub struct DevArgs {
     /// Each node's memory for cached object bytes [default: 256MiB]
     #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
     cache_size: Option<ByteSize>,
+    // Off by default: see `Storage::flash_cache_size`, and `journal/a-read-cache-on-flash.md`.
+    /// Each node's read cache on flash, in the file D/nI/flash-cache [default: 0]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
+    flash_cache_size: Option<ByteSize>,
     /// Node i serves S3 at 127.0.0.(10+i):P, and uses the next two ports too
     #[arg(long, value_name = "P", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(1..=65533))]
     port: u16,

@@ -13,6 +13,7 @@ mod conditional;
 mod damage;
 mod disks;
 mod firewall;
+mod flash;
 mod histories;
 mod isolation;
 mod outages;

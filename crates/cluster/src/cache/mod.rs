@@ -3,6 +3,7 @@
 //! No answer depends on a write invalidating anything. An entry names its version, and is used only by a get that has
 //! just learned from the replicas that this is the version to answer with.
 
+mod flash;
 mod shard;
 
 use std::ops::Range;
@@ -14,6 +15,7 @@ use cairn_store::{BLOCK_BYTES, Block, Stat, Version};
 use parking_lot::RwLock;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub(crate) use self::flash::Flash;
 use self::shard::Shard;
 use crate::message::{Contents, Window, length};
 use crate::policy::{Budget, Share};
@@ -21,6 +23,9 @@ use crate::policy::{Budget, Share};
 /// After this many hits an entry is offered to coordinators too. Each copy costs cache that could
 /// hold something else, so only keys busy enough to burden their replica are worth it.
 const HOT_HITS: u32 = 256;
+
+/// A hard disk transfers about this much in the time of a seek.
+const SEEK_BYTES: u64 = 1 << 20;
 
 /// What an entry costs beside its key and bytes.
 const ENTRY_BYTES: u64 = 320;

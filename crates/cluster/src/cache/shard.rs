@@ -9,10 +9,8 @@ use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use indexmap::IndexMap;
 
-use super::{Entry, Role};
+use super::{Entry, Role, SEEK_BYTES};
 
-/// A hard disk transfers about this much in the time of a seek.
-const SEEK_BYTES: u64 = 1 << 20;
 /// A hit on a spare copy saves a transfer and no seek, and is worth one part in so many.
 const SPARE_DISCOUNT: u64 = 16;
 /// Counts are halved after this many misses for each entry.

@@ -77,6 +77,9 @@ struct Args {
     /// All caches together, as a share of the live bytes, each object counted once
     #[arg(long, default_value_t = 2.0)]
     cache_percent: f64,
+    /// The same for the caches on flash
+    #[arg(long, default_value_t = 0.0)]
+    flash_percent: f64,
     /// First replace this share of the objects, as fast as the disks allow
     #[arg(long, default_value_t = 0)]
     age_percent: u64,
@@ -245,7 +248,7 @@ async fn time_the_rebuild(world: Rc<World>, lost: Vec<DiskId>) {
 }
 
 fn layout(args: &Args, live_bytes: u64) -> Layout {
-    let cache_bytes = live_bytes as f64 * args.cache_percent / 100.0 / f64::from(args.nodes);
+    let share = |percent: f64| (live_bytes as f64 * percent / 100.0 / f64::from(args.nodes)) as u64;
     let mut geometry = match args.like_16tb {
         true => Geometry::scale_model(),
         false => Geometry::new(args.disk_bytes(), None),
@@ -255,7 +258,8 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
         drives: args.disks,
         geometry,
         timing: if args.write_cache == "on" { Timing::Hdd } else { Timing::HddWriteThrough },
-        config: Config { cache_bytes: cache_bytes as u64, ..Config::default() },
+        flash_bytes: share(args.flash_percent),
+        config: Config { cache_bytes: share(args.cache_percent), ..Config::default() },
         upkeep: Upkeep {
             first_nodes: args.nodes as usize,
             rebuild_after: Duration::from_secs(args.rebuild_after_seconds),
