@@ -52,7 +52,7 @@ events! {
     CopiedByte "copied_bytes" "Bytes of objects that rounds have brought to this node's disks",
     HandOver "handed_over" "Writes that a former member gave to a member which lacked them",
     FlashHit "flash_hits" "Reads that the flash cache served",
-    FlashMiss "flash_misses" "Reads that it could not serve",
+    FlashMiss "flash_misses" "Reads for clients that a disk served in its place",
     FlashTimeout "flash_timeouts" "Reads that went to a disk because the flash cache was slow",
     FlashDamage "flash_damaged_entries" "Entries of the flash cache that failed their checksums",
     FlashError "flash_errors" "Reads, writes and flushes of the flash cache that failed",

@@ -115,10 +115,10 @@ impl Flash {
         stat: &Stat,
         range: &Range<u64>,
     ) -> Option<(Bytes, Window)> {
-        let found = self.find(key, stat, range.start).await;
-        let found = found.and_then(|(metadata, window)| Some((metadata, window.narrowed(range)?)));
-        self.counters.note(if found.is_some() { Event::FlashHit } else { Event::FlashMiss });
-        found
+        let (metadata, window) = self.find(key, stat, range.start).await?;
+        let window = window.narrowed(range)?;
+        self.counters.note(Event::FlashHit);
+        Some((metadata, window))
     }
 
     async fn find(&self, key: &Key, stat: &Stat, offset: u64) -> Option<(Bytes, Window)> {
