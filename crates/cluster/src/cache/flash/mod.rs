@@ -5,6 +5,8 @@
 //! vanish, and that costs only reads of the disks. Nothing waits for a write to it.
 
 mod drive;
+#[cfg(test)]
+mod figures;
 mod index;
 mod layout;
 #[cfg(test)]
