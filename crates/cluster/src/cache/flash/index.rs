@@ -16,8 +16,6 @@ const KEPT_PERCENT: u64 = 85;
 /// Each record counts as used so many times more than it was. Less would let a large object that was
 /// read twice by chance push out many small ones. More would be slower to find the busy ones.
 const ASSUMED_USES: u64 = 2;
-/// Counts are halved after so many uses for each slot.
-const USES_PER_HALVING: usize = 4;
 /// Worth is rounded to eight steps in each power of two.
 const GRADES: usize = 8 * 32;
 /// The position of a record that has yet to be written: the highest that a slot can hold.
@@ -44,7 +42,8 @@ pub struct Index {
     /// Everything before this position has been written over.
     pub oldest: u64,
     pub records: u64,
-    uses: usize,
+    /// Each use halves the count of one more slot, so that what was once popular does not stay for ever.
+    hand: usize,
 }
 
 impl Slot {
@@ -77,7 +76,7 @@ impl Slot {
 impl Index {
     pub fn new(layout: Layout) -> Self {
         let slots = vec![[0; 3]; layout.segments as usize * SLOTS_PER_SEGMENT + PROBES];
-        Self { layout, slots, graded_bytes: [0; GRADES], oldest: 0, records: 0, uses: 0 }
+        Self { layout, slots, graded_bytes: [0; GRADES], oldest: 0, records: 0, hand: 0 }
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -98,22 +97,20 @@ impl Index {
         if let Some((at, slot)) = self.find_or_take(hash, None) {
             self.set(at, Slot { uses: slot.uses.saturating_add(1), ..slot });
         }
-        self.uses = (self.uses + 1) % (USES_PER_HALVING * self.slots.len());
-        if self.uses.is_multiple_of(USES_PER_HALVING) {
-            let at = self.uses / USES_PER_HALVING;
-            let slot = self.slot(at);
-            self.set(at, Slot { uses: slot.uses / 2, ..slot });
-        }
+        self.hand = (self.hand + 1) % self.slots.len();
+        let slot = self.slot(self.hand);
+        self.set(self.hand, Slot { uses: slot.uses / 2, ..slot });
     }
 
-    /// Whether a record of `bytes` is worth its room, and longer than any that `hash` has.
+    /// Whether a record of `bytes` is worth its room, and longer than any that `hash` has. It displaces
+    /// none of its own grade, or a scan would wear the drive and gain nothing.
     pub fn wants(&self, hash: u64, bytes: u64) -> bool {
         let slot = self.find(hash).map_or(Slot::unpack([0; 3]), |(_, slot)| slot);
         if self.is_held(slot.place) && slot.place.bytes >= bytes {
             return false;
         }
         let grade = Slot { place: Place { position: QUEUED, bytes }, ..slot }.grade();
-        self.has_room(grade + 1, bytes)
+        self.has_room(grade, bytes)
     }
 
     /// Notes that a record waits to be written. False if there is no slot for it.

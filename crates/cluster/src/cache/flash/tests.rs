@@ -271,13 +271,13 @@ async fn a_drive_that_is_wiped_while_in_use_gives_all_of_its_room_again() {
 
 #[tokio::test(start_paused = true)]
 async fn large_objects_displace_small_ones_only_if_they_are_busy() {
-    let small = objects(0..700, KIB);
+    let small = objects(0..550, KIB);
     let rig = Rig::holding(&small).await;
     for large in objects(1000..1200, 30 * KIB) {
         rig.flash.count_use(&large.key(), 0);
         rig.put(&[large]).await;
     }
-    assert!(rig.hits(&small).await >= 690);
+    assert_eq!(rig.hits(&small).await, 550);
     rig.put(&objects(2000..2200, KIB)).await;
     let large = objects(3000..3001, 30 * KIB);
     rig.put(&large).await;
