@@ -52,6 +52,8 @@ enum Program {
     Bench(Box<cairn_bench::BenchArgs>),
     /// Checks a running store against the reference model
     Verify(cairn_bench::VerifyArgs),
+    /// Checks a node's configuration file, and prints every setting with the value that it would have
+    CheckConfig(config::CheckConfigArgs),
     /// Verifies a disk whose node is stopped, and can export its objects. Writes nothing to it
     CheckDisk(offline::CheckArgs),
 }
@@ -60,14 +62,16 @@ impl Cli {
     /// Does what the command line says.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         system::allow_many_files();
+        system::use_few_arenas();
         let _drain = log_queue::DrainOnDrop;
         match self.program {
             Program::Dev(args) => return Ok(log_failure(dev::run(args))),
             Program::Setup(args) => setup::run(args)?,
             Program::Node(args) => return Ok(log_failure(node::run(args))),
-            Program::Admin(args) => operator::run(args)?,
+            Program::Admin(args) => return operator::run(args),
             Program::Bench(args) => return cairn_bench::bench(*args),
             Program::Verify(args) => return operator::verify(args),
+            Program::CheckConfig(args) => config::check(&args)?,
             Program::CheckDisk(args) => return offline::run(&args),
         }
         Ok(ExitCode::SUCCESS)

@@ -55,6 +55,8 @@ impl Change {
             | Self::RemoveNode { .. }
             | Self::AddDisk { .. }
             | Self::SetDraining { .. }
+            | Self::StartMaintenance { .. }
+            | Self::EndMaintenance { .. }
             | Self::SetPresence { .. }
             | Self::LoseDisk { .. }
             | Self::RemoveDisk { .. }
@@ -81,6 +83,7 @@ impl Change {
             | Self::ReopenBucket { .. }
             | Self::RemoveBucket { .. }
             | Self::PutAccessKey(..)
+            | Self::ImportAccessKey(..)
             | Self::Grant { .. }
             | Self::RemoveAccessKey { .. }
             | Self::RecallFloor { .. }

@@ -1,12 +1,16 @@
 //! The admin endpoint. Health, metrics and the console's own files are open to all;
 //! everything else needs the token.
 
+mod access;
 pub mod api;
 mod commands;
 mod console;
+mod maintenance;
 mod objects;
 mod plots;
+mod service;
 mod status;
+mod tickets;
 mod token;
 
 use std::sync::Arc;
@@ -23,8 +27,8 @@ use hyper::body::Incoming;
 use tower::ServiceExt;
 
 use self::api::{
-    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, ObjectName,
-    STATUS_PATH, Status,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes, ObjectName,
+    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict,
 };
 use crate::daemon::{CONTENT_TYPE, Daemon, Metrics};
 use crate::system;
@@ -54,12 +58,13 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
     };
     let clients = Clients::new("admin", limits, &mut metrics.registry());
     let guard = token::Guard::new(&token, &mut metrics.registry());
-    let tickets = objects::Tickets::new(&token);
+    let tickets = tickets::Tickets::new(&token);
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
         .route(JOBS_PATH, get(jobs))
         .route(COMMANDS_PATH, post(command))
         .route(LOCATE_PATH, get(locate))
+        .route(SAFE_TO_STOP_PATH, get(safe_to_stop))
         .merge(plots::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
@@ -122,6 +127,13 @@ async fn jobs(State(daemon): Shared) -> Answer<Json<Vec<NodeJobs>>> {
 
 async fn locate(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<Json<Location>> {
     status::locate(&daemon, &name.bucket, &name.key).await.map(Json).map_err(unavailable)
+}
+
+async fn safe_to_stop(
+    State(daemon): Shared,
+    Query(nodes): Query<Nodes>,
+) -> Answer<Json<StopVerdict>> {
+    maintenance::judge_stop(&daemon, &nodes).await.map(Json).map_err(unavailable)
 }
 
 async fn command(State(daemon): Shared, Json(command): Json<Command>) -> Answer<Json<Done>> {

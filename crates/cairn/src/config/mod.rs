@@ -1,6 +1,7 @@
 //! A node's configuration file. `docs/configuration.md` describes each setting.
 
 mod draft;
+mod effective;
 mod registry;
 mod tls;
 
@@ -20,16 +21,20 @@ use cairn_store::{Geometry, LatencyLimits};
 use cairn_units::{some_capacity, some_duration};
 use serde::Deserialize;
 
-pub use self::draft::{Draft, Setting};
+pub use self::draft::{Draft, Setting, revise};
+pub use self::effective::{CheckConfigArgs, check};
 pub use self::registry::RegistrySettings;
-use self::tls::TlsSettings;
+pub use self::tls::TlsSettings;
 use crate::{secrets, system};
 
+const ACCESS_LOG_HOURS: NonZeroUsize = NonZeroUsize::new(24).unwrap();
 const SMALLEST_DISK: ByteSize = ByteSize::mib(64);
 const INDEX_MEMORY_SHARE: u64 = 4;
 const SMALLEST_FLASH_CACHE: ByteSize = ByteSize::mib(8);
 /// A flash cache takes about one byte of memory for so many of its own.
 const FLASH_BYTES_PER_MEMORY_BYTE: u64 = 1000;
+/// Enough for a balancer that checks every second, and takes a node out after three failures.
+const STOP_NOTICE: Duration = Duration::from_secs(5);
 
 /// Paths in it are absolute, and its settings agree with each other.
 #[derive(Deserialize)]
@@ -47,6 +52,10 @@ pub struct Config {
     pub admin_token_file: PathBuf,
     pub disks: Vec<PathBuf>,
     pub threads: Option<NonZeroUsize>,
+    /// Logs each S3 request to a file in this folder. Off by default, for its volume. Set it to learn
+    /// who did what. See `journal/narrower-rights.md`.
+    pub access_log_dir: Option<PathBuf>,
+    access_log_hours: Option<NonZeroUsize>,
     pub listen: Listen,
     /// Encrypts the S3 and admin ports. Off by default, as it needs a certificate. Turn it on
     /// unless their network is trusted. The gain is secrecy, and was not measured. Its cost for
@@ -120,6 +129,8 @@ pub struct Cluster {
     #[serde(deserialize_with = "some_duration")]
     pub rebuild_after: Option<Duration>,
     #[serde(deserialize_with = "some_duration")]
+    stop_notice: Option<Duration>,
+    #[serde(deserialize_with = "some_duration")]
     pub seal_every: Option<Duration>,
     #[serde(deserialize_with = "some_duration")]
     pub scrub_every: Option<Duration>,
@@ -161,6 +172,7 @@ impl Config {
         let files = [&mut config.state_dir, &mut config.secret_file, &mut config.admin_token_file];
         let files = files.into_iter().chain(&mut config.storage.flash_cache_dir);
         let tls = config.tls.iter_mut().flat_map(TlsSettings::paths_mut);
+        let files = files.chain(&mut config.access_log_dir);
         for path in files.chain(tls).chain(&mut config.disks).chain(config.registry.paths_mut()) {
             *path = folder.join(&path).components().collect();
         }
@@ -210,8 +222,11 @@ impl Config {
     /// wrong setting cannot have another file written over.
     pub fn flash_cache(&self) -> Option<(PathBuf, u64)> {
         let size = self.storage.flash_cache_size.filter(|size| size.0 > 0)?;
-        let folder = self.storage.flash_cache_dir.as_ref().unwrap_or(&self.state_dir);
-        Some((folder.join("flash-cache"), size.0))
+        Some((self.flash_cache_dir().join("flash-cache"), size.0))
+    }
+
+    fn flash_cache_dir(&self) -> &Path {
+        self.storage.flash_cache_dir.as_ref().unwrap_or(&self.state_dir)
     }
 
     pub fn credentials(&self) -> Result<Credentials> {
@@ -220,6 +235,27 @@ impl Config {
 
     pub fn admin_token(&self) -> Result<String> {
         secrets::read_token(&self.admin_token_file).context("`admin_token_file`")
+    }
+
+    fn access_log_hours(&self) -> NonZeroUsize {
+        self.access_log_hours.unwrap_or(ACCESS_LOG_HOURS)
+    }
+
+    pub fn access_log(&self) -> Result<Option<cairn_s3::AccessLog>> {
+        let open = |folder: &PathBuf| {
+            system::make_private_folder(folder)?;
+            anyhow::Ok(cairn_s3::AccessLog::open(folder, &self.name, self.access_log_hours())?)
+        };
+        self.access_log_dir.as_ref().map(open).transpose().context("`access_log_dir`")
+    }
+
+    /// The secrets and certificates that it names.
+    pub fn files(&self) -> impl Iterator<Item = &Path> {
+        let RegistrySettings { authority_file, certificate_file, key_file, .. } = &self.registry;
+        let etcd = [authority_file, certificate_file, key_file].into_iter().flatten();
+        let tls = self.tls.iter().flat_map(TlsSettings::paths);
+        let own = [&self.secret_file, &self.admin_token_file];
+        own.into_iter().chain(tls).chain(etcd).map(PathBuf::as_path)
     }
 
     /// Where a client finds `port`, which is the S3 or the admin one.
@@ -285,6 +321,12 @@ impl Listen {
     /// Where other nodes reach this one.
     pub fn advertised(&self) -> SocketAddr {
         self.advertise.unwrap_or(self.nodes)
+    }
+
+    /// One of its ports, at an address that can be dialled.
+    pub fn reachable(&self, port: SocketAddr) -> SocketAddr {
+        let ip = if port.ip().is_unspecified() { self.advertised().ip() } else { port.ip() };
+        SocketAddr::new(ip, port.port())
     }
 
     /// The address to dial from, so that a firewall sees one address for each node.
@@ -369,6 +411,11 @@ impl Storage {
 }
 
 impl Cluster {
+    /// How long a node that is told to stop goes on serving, while it fails its readiness check.
+    pub fn stop_notice(&self) -> Duration {
+        self.stop_notice.unwrap_or(STOP_NOTICE)
+    }
+
     /// For admission control, and for the scheduling of each disk.
     pub fn latency_limits(&self) -> LatencyLimits {
         let mut limits = LatencyLimits::default();
@@ -397,6 +444,10 @@ impl Cluster {
             self.max_level.is_none_or(|it| (Level::FIRST..=Level::LATEST).contains(&it)),
             "`cluster.max_level` must be from 1 to {}",
             Level::LATEST.0
+        );
+        ensure!(
+            self.stop_notice() <= Duration::from_secs(120),
+            "`cluster.stop_notice` must be from 0s to 2m"
         );
         let times = [
             ("rebuild_after", self.rebuild_after),

@@ -37,10 +37,14 @@ pub enum AdminCall {
     Stat(DiskId, Key),
     /// Tries the configured disks that could not be opened once more.
     OpenMissingDisks,
+    /// Answered with where a browser finds the node's admin endpoint.
+    AdminUrl,
     /// Answered with a number that no other process has.
     Identify,
     /// Answered with whether the node is stopping, and still has requests to finish.
     IsFinishing,
+    /// Answered with whether the node has been told to stop.
+    IsStopping,
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -62,8 +66,9 @@ impl AdminCall {
     fn timeout(&self) -> Duration {
         Duration::from_secs(match self {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
+            Self::AdminUrl => 3,
             Self::IsFinishing => 1,
-            Self::Identify => 3,
+            Self::Identify | Self::IsStopping => 3,
             Self::OpenMissingDisks => 30,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
@@ -114,10 +119,15 @@ impl Daemon {
             AdminCall::Disks => {}
             AdminCall::OpenMissingDisks => self.open_missing_disks().await,
             AdminCall::Identify => return Ok(to_value(self.instance)?),
+            AdminCall::AdminUrl => {
+                let listen = &self.config.listen;
+                return Ok(self.config.url(listen.reachable(listen.admin)).into());
+            }
             AdminCall::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
             AdminCall::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
             AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
             AdminCall::IsFinishing => return Ok(self.is_finishing().into()),
+            AdminCall::IsStopping => return Ok(self.stopping.get().is_some().into()),
             AdminCall::Vitals => return Ok(to_value(self.console.vitals())?),
             AdminCall::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
             AdminCall::Picture(cells) => {

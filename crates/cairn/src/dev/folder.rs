@@ -90,7 +90,7 @@ impl DevFolder {
             authority.iter().try_for_each(|authority| authority.certify(&config))?;
             fs::write(&file, format!("# `cairn dev` writes this anew at each start.\n\n{text}"))?;
             nodes.push(ManifestNode {
-                pid_file: Some(folder.join("pid")),
+                pid_file: Some(folder.join(crate::system::PID_FILE)),
                 ..ManifestNode::new(&config, &program, &file)
             });
             last = Some(config);
@@ -142,6 +142,7 @@ impl DevFolder {
         draft.set("storage.profile", &*args.disk_profile);
         draft.set("cluster.first_nodes", i64::from(memory.nodes));
         draft.set("cluster.rebuild_after", REBUILD_AFTER);
+        draft.set("cluster.stop_notice", "0s");
         draft
     }
 

@@ -12,6 +12,9 @@ pub fn headline(status: &Status) -> String {
         [] => "Whole: every partition has three good copies.".to_owned(),
         troubles => format!("NOT WHOLE:\n  {}", troubles.join("\n  ")),
     };
+    if !status.outages.is_empty() {
+        text += &format!("\nSOME REQUESTS FAIL:\n  {}", status.outages.join("\n  "));
+    }
     for warning in &status.warnings {
         text += &format!("\nWarning: {warning}");
     }
@@ -22,6 +25,15 @@ pub fn headline(status: &Status) -> String {
     );
     if status.never_restored {
         text += "\nNever restored: it starts by itself after a power cut, and no backup may be put back.";
+    }
+    let mut maintenance = BTreeMap::<_, Vec<_>>::new();
+    for node in &status.nodes {
+        if let Some(until) = &node.maintenance_until {
+            maintenance.entry(until).or_default().push(node.name.as_str());
+        }
+    }
+    for (until, names) in maintenance {
+        text += &format!("\nIn maintenance until {until}: {}.", names.join(", "));
     }
     text + "\n" + &releases(status)
 }
@@ -57,11 +69,13 @@ pub fn nodes(status: &Status) -> String {
             ByteSize(node.disks.iter().filter_map(bytes).sum())
         };
         let serving = node.disks.iter().filter(|disk| disk.used_bytes.is_some()).count();
+        let state = if node.answers { "up" } else { "silent" };
+        let maintenance = if node.maintenance_until.is_some() { ", maintenance" } else { "" };
         vec![
             node.name.clone(),
             node.zone.clone(),
             node.address.clone(),
-            if node.answers { "up" } else { "silent" }.into(),
+            format!("{state}{maintenance}"),
             format!("{serving} of {}", node.disks.len()),
             sum(|disk| disk.used_bytes).to_string(),
             sum(|disk| disk.capacity_bytes).to_string(),
@@ -167,12 +181,20 @@ pub fn buckets(status: &Status) -> String {
 
 pub fn keys(status: &Status) -> String {
     let rows = status.keys.iter().map(|key| {
-        let rights = key.rights.iter().map(|(bucket, right)| format!("{right} {bucket}"));
+        let rights = key.rights.iter().map(|(bucket, right)| match key.prefixes.get(bucket) {
+            Some(prefixes) => format!("{right} {bucket} under {prefixes:?}"),
+            None => format!("{right} {bucket}"),
+        });
         let all: Vec<_> =
             rights.chain(key.creates_buckets.then(|| "create buckets".into())).collect();
-        vec![key.id.clone(), key.name.clone(), all.join(", ")]
+        vec![
+            key.id.clone(),
+            key.name.clone(),
+            all.join(", "),
+            key.expires.clone().unwrap_or_default(),
+        ]
     });
-    table(&["ID", "NAME", "RIGHTS"], rows.collect())
+    table(&["ID", "NAME", "RIGHTS", "EXPIRES"], rows.collect())
 }
 
 pub fn done(done: &Done) -> String {
