@@ -67,6 +67,7 @@ impl Change {
             | Self::FinishRoundOfAll { .. }
             | Self::Forgot { .. }
             | Self::Seal { .. }
+            | Self::SealIdle { .. }
             | Self::Fence { .. }
             | Self::Place { .. }
             | Self::Split { .. }

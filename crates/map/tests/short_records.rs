@@ -1,4 +1,4 @@
-//! The short record of a round never proves more than the list of partitions that it stands for.
+//! The short records of rounds and seals never say more than the lists that they stand for.
 
 use cairn_map::*;
 use proptest::prelude::*;
@@ -59,6 +59,38 @@ fn events() -> impl Strategy<Value = Vec<(u8, u32, u32)>> {
 
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(4096))]
+
+    #[test]
+    fn short_seals_make_all_that_are_due_and_none_beyond_the_epoch_that_was_seen(
+        before in events(),
+        meanwhile in events(),
+        late in events(),
+        left_out in proptest::collection::vec(0..PARTITIONS, 0..8),
+    ) {
+        let mut map = placed();
+        before.into_iter().for_each(|event| happen(&mut map, event));
+        let seen = map.clone();
+        let epoch_seen = |id: PartitionId| seen.members(PartitionId(id.0 % seen.partition_count())).unwrap().epoch;
+        meanwhile.into_iter().take(2).for_each(|event| happen(&mut map, event));
+        let own = seen.seated(OWNER).partitions.iter().filter(|it| !left_out.contains(&it.0));
+        let due = Vec::from_iter(own.map(|id| (id, epoch_seen(id))));
+        let changes = map.record_seals(OWNER, seen.epoch(), &due);
+        let sealed = |map: &Map| {
+            let mut next = map.successor();
+            changes.iter().for_each(|it| _ = next.amend(it));
+            next
+        };
+        let at_once = sealed(&map);
+        let is_made = |&(id, seal): &(PartitionId, Epoch)| at_once.partition(id).unwrap().seal >= seal;
+        prop_assert!(map.seated(OWNER).is_lost() || due.iter().all(is_made));
+
+        late.into_iter().for_each(|event| happen(&mut map, event));
+        let once = sealed(&map);
+        for ((id, after), (_, before)) in once.partitions().zip(map.partitions()) {
+            prop_assert!(after == before || after.seal <= epoch_seen(id));
+        }
+        prop_assert!(sealed(&once).partitions().eq(once.partitions()));
+    }
 
     #[test]
     fn whatever_happens_during_the_round(

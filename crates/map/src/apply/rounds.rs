@@ -156,6 +156,13 @@ impl Map {
         Ok(())
     }
 
+    pub(super) fn seal_idle(&mut self, disk: DiskId, since: Epoch) -> Applied {
+        require(since < self.epoch, Refusal::Overtaken)?;
+        let seals = self.idle_since(self.live_disk(disk)?, since);
+        require(!seals.is_empty(), Refusal::AlreadySo)?;
+        seals.into_iter().try_for_each(|(id, seal)| self.seal(id, seal))
+    }
+
     fn restamp(&mut self, id: DiskId, stamp: u64) {
         let disk = self.disk_mut(id);
         disk.stamp = disk.stamp.max(stamp);

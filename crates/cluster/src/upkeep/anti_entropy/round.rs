@@ -215,6 +215,10 @@ impl Rounds<'_> {
         self.note_as_kept(map, &synced).await;
         let (stamp, opened_at) = (self.disk.raise_stamp(host).await.ok()?, self.disk.opened_at);
         let count = synced.len();
+        let only_settles = |it: &Synced| map.settled_members(it.partition).any(|it| it == id);
+        if self.lane == Lane::Bulk && synced.iter().all(only_settles) {
+            host.until_seal_tick().await;
+        }
         let record = map.record_round(map.disk(id)?, opened_at, stamp, synced);
         let verdicts = host.persist(|| host.follower().propose_each(record.clone()));
         job.wait(Blocker::Registry, verdicts).await.iter().any(Result::is_ok).then_some(count)

@@ -1,8 +1,9 @@
 //! Sealing old epochs, which is the first step toward garbage collection of their tombstones.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use cairn_map::{Change, Epoch, Map, PartitionId};
+use cairn_map::{Epoch, Map, PartitionId};
 
 use super::PAGE_ENTRIES;
 use crate::coordinator::ends_upload_before;
@@ -10,6 +11,9 @@ use crate::jobs::Blocker;
 use crate::key::{self, Kind};
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
+
+/// A cluster with more disks than this records its seals and their rounds so many times a period.
+const TICKS_PER_PERIOD: u32 = 64;
 
 /// A partition's epoch and seal, half a period ago.
 type Sightings = BTreeMap<PartitionId, (Epoch, Epoch)>;
@@ -27,8 +31,9 @@ impl Host {
         // Disks that started together would otherwise fence every partition at the same moment.
         self.sleep(self.upkeep.seal_every / 2 + self.some_of(self.upkeep.seal_every)).await;
         loop {
-            let earlier = sightings(&self.node.map(), disk);
+            let (seen_in, earlier) = sightings(&self.node.map(), disk);
             self.sleep(self.upkeep.seal_every / 2).await;
+            self.until_seal_tick().await;
             let Ok(table) = self.table(disk).await else { continue };
             let heard = match self.node.map().has_had_doubts() {
                 true => disk.last_heard().await.ok(),
@@ -48,11 +53,24 @@ impl Host {
                 (idle
                     && partition.doubt.is_none()
                     && (table.has_tombstones(id) || awaits_floor(id)))
-                .then_some(Change::Seal { partition: id, seal: epoch })
+                .then_some((id, epoch))
             };
-            let seals = earlier.into_iter().filter_map(due).collect();
+            let due = Vec::from_iter(earlier.into_iter().filter_map(due));
+            let seals = map.record_seals(disk.id(), seen_in, &due);
             job.attempt(Blocker::Registry, self.follower().propose_each(seals)).await.ok();
         }
+    }
+
+    /// Waits for a time of day that all nodes choose alike, so that their changes share a few deltas.
+    /// Each delta costs the registry a message to every node. A wrong clock only costs more deltas.
+    pub(super) async fn until_seal_tick(&self) {
+        if self.node.peek_map().disks().nth(TICKS_PER_PERIOD as usize).is_none() {
+            return;
+        }
+        let tick_ms = (self.upkeep.seal_every / TICKS_PER_PERIOD).as_millis().max(1) as u64;
+        let tick = Duration::from_millis(tick_ms - self.node.env.runtime.wall_ms() % tick_ms);
+        // Those who come after the first then find the log busy, and hand theirs to the controller.
+        self.sleep(tick + self.some_of(self.follower().period() * 2)).await;
     }
 
     /// Those of `partitions` in which `disk` has the unfinished claim of a completion from before the
@@ -92,7 +110,8 @@ impl Host {
     }
 }
 
-fn sightings(map: &Map, disk: &ServingDisk) -> Sightings {
+fn sightings(map: &Map, disk: &ServingDisk) -> (Epoch, Sightings) {
     let partitions = map.disk(disk.id()).into_iter().flat_map(|disk| map.partitions_of(disk));
-    partitions.filter_map(|(id, it)| Some((id, (map.members(id)?.epoch, it.seal)))).collect()
+    let each = partitions.filter_map(|(id, it)| Some((id, (map.members(id)?.epoch, it.seal))));
+    (map.epoch(), each.collect())
 }

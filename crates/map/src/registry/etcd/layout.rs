@@ -58,8 +58,9 @@ impl Layout {
         format!("{}{folder}/", self.root)..format!("{}{folder}0", self.root)
     }
 
-    pub fn log(&self) -> Range<String> {
-        self.under("log")
+    /// The snapshot and the deltas. The head and the base change only together with one of those.
+    pub fn watched(&self) -> Range<String> {
+        self.snapshot()..self.deltas().end
     }
 
     /// The base, the head and the snapshot, in that order.

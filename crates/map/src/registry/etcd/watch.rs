@@ -49,7 +49,7 @@ impl Etcd {
     }
 
     async fn subscribe(&self, position: Position, revision: i64) -> Result<Subscription, Error> {
-        let keys = self.layout.log();
+        let keys = self.layout.watched();
         let create = CreateWatch {
             key: keys.start,
             end: keys.end,
@@ -76,7 +76,7 @@ impl Etcd {
                 return None;
             }
             for pair in reply.events.into_iter().map(|event| event.pair) {
-                if pair.key == self.layout.base() {
+                if pair.key == self.layout.snapshot() {
                     return None; // Trimmed, or founded anew.
                 }
                 if !self.layout.deltas().contains(&pair.key) {

@@ -1,6 +1,7 @@
 //! A cluster far larger than random runs draw.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -210,6 +211,39 @@ fn dropping_tombstones_costs_each_disk_a_few_rounds_however_many_partitions_it_h
         let stamps = |map: &Map| map.disks().map(|disk| disk.stamp).sum::<u64>();
         let rounds = stamps(&world.map()) - stamps(&before);
         assert!(rounds < 6 * before.disks().count() as u64, "{rounds} rounds");
+        Ok(())
+    });
+    passed.expect("no promise is broken");
+}
+
+#[test]
+fn a_cycle_of_seals_takes_a_few_bytes_for_each_disk_in_shared_deltas() {
+    let layout = || {
+        let mut layout = layout();
+        (layout.upkeep.partitions_per_disk, layout.upkeep.seal_every) = (50, ms(40_000));
+        layout
+    };
+    let passed = script(Run::quiet(0), layout, async |world| {
+        let before = world.map();
+        let named = (0..10 * before.partition_count() as usize).map(Workload::name);
+        let names = BTreeMap::from_iter(named.map(|it| (world.partition(&before, &it), it)));
+        let client = world.client(world.any_machine().id);
+        for names in Vec::from_iter(names.values()).chunks(500) {
+            join_all(names.iter().map(|name| client.delete(name))).await;
+        }
+        let (epoch, bytes) = (world.map().epoch().0, trace::counted(DELTA_BYTES));
+        let have_risen = |map: &Map| names.keys().all(|&id| map.partition(id).unwrap().floor.0 > 0);
+        for seconds in 0.. {
+            if have_risen(&world.map()) {
+                break;
+            }
+            assert!(seconds < 120, "a floor has not risen in three periods");
+            sleep(ms(1000)).await;
+        }
+        let (deltas, bytes) = (world.map().epoch().0 - epoch, trace::counted(DELTA_BYTES) - bytes);
+        let disks = before.disks().count() as u64;
+        println!("{deltas} deltas and {bytes} bytes, for {disks} disks and {} seals", names.len());
+        assert!(deltas < 2 * disks && bytes < 100 * disks, "{deltas} deltas of {bytes} bytes");
         Ok(())
     });
     passed.expect("no promise is broken");
