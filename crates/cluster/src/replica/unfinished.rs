@@ -89,6 +89,11 @@ impl UnfinishedWrites {
         !table.compared.contains(&id) && table.emptied_in < epoch
     }
 
+    /// Whether a partition must leave `epoch` before a comparison is of any use.
+    pub fn overflowed_in(&self, epoch: Epoch) -> bool {
+        self.0.lock().emptied_in >= epoch
+    }
+
     /// The partitions with writes that can no longer arrive, which a comparison would settle. That
     /// is worth its cost only when the table is filling up, as the next write of a key settles it too;
     /// or for a version with an id, which has no next write.

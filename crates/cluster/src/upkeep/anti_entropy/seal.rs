@@ -23,7 +23,8 @@ impl Host {
     /// The other half is for the members to settle the seal before.
     /// Whichever member comes first goes on doing so, and the others see that and leave it.
     ///
-    /// So it does where the disk needs a floor to count as [heard](Map::has_heard_since).
+    /// So it does where the disk needs a floor to count as [heard](Map::has_heard_since), or a new
+    /// epoch to refill its table of unfinished puts.
     pub(in crate::upkeep) async fn keep_sealing(&self, disk: &ServingDisk) {
         let job = self.node.disk_job("seal", disk.id(), "times");
         // Works out the digests before a round waits for them, and finds damage from earlier runs.
@@ -50,10 +51,10 @@ impl Host {
                 let idle = partition.seal == seal
                     && partition.floor == seal
                     && partition.floor_rose_at <= epoch;
-                (idle
-                    && partition.doubt.is_none()
-                    && (table.has_tombstones(id) || awaits_floor(id)))
-                .then_some((id, epoch))
+                let is_wanted = table.has_tombstones(id)
+                    || awaits_floor(id)
+                    || disk.replica.unfinished.overflowed_in(map.members(id)?.epoch);
+                (idle && partition.doubt.is_none() && is_wanted).then_some((id, epoch))
             };
             let due = Vec::from_iter(earlier.into_iter().filter_map(due));
             let seals = map.record_seals(disk.id(), seen_in, &due);

@@ -87,3 +87,31 @@ fn nor_does_it_after_the_voters_have_restarted() {
         expect_for_good(&stage, Some(later)).await
     });
 }
+
+#[test]
+fn conditional_writes_can_do_without_a_member_again_after_a_flood_of_abandoned_puts() {
+    let scene = async |stage: Stage| {
+        let flood = stage.machine(WRITER).perform(async |host| {
+            let node = host.coordinator();
+            let bucket = node.bucket("photos").await.expect("all are well");
+            // Each is reserved and goes no further. A voter's table has room for 16,384.
+            for batch in 0..165 {
+                let abandon = |number| {
+                    let put = node.put(&bucket, &format!("{batch}-{number}"), 0);
+                    cairn_cluster::Sender::new(|| false)
+                        .scope(put.commit([0; 16], Default::default()))
+                };
+                let answers = futures::future::join_all((0..100).map(abandon)).await;
+                assert!(answers.iter().all(Result::is_err));
+            }
+        });
+        flood.await.expect("it runs");
+        sleep(stage.layout.upkeep.seal_every * 3).await;
+        let _away = stage.isolate(C);
+        let absent = cairn_bench::history::Condition::Absent;
+        let written = stage.client(WRITER).put_if("new", 100, absent).await;
+        assert!(written.is_ok(), "only one node is away, and a conditional put gives {written:?}");
+        Ok(())
+    };
+    campaign(2).run(|run| play(run, |_| {}, scene)).expect_no_violation();
+}
