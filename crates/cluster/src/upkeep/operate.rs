@@ -151,13 +151,15 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
         disks.iter().copied().map(change).collect::<Vec<_>>()
     };
     let forget = |disk| Change::RemoveDisk { disk };
+    // By way of the opposite, within one epoch, so that there is a delta even if it is already so.
+    // An abandoned command that is still on its way then loses its swap.
+    let set_draining = |disks, is_so: bool| {
+        let set = |draining| each(disks, &|disk| Change::SetDraining { disk, draining });
+        [set(!is_so), set(is_so)].concat()
+    };
     match operation {
-        Operation::Drain(disks) => {
-            each(disks, &|disk| Change::SetDraining { disk, draining: true })
-        }
-        Operation::Undrain(disks) => {
-            each(disks, &|disk| Change::SetDraining { disk, draining: false })
-        }
+        Operation::Drain(disks) => set_draining(disks, true),
+        Operation::Undrain(disks) => set_draining(disks, false),
         Operation::GiveUp(disks) => each(disks, &|disk| {
             let opened_at = map.disk(disk).map(|disk| disk.opened_at).unwrap_or_default();
             Change::SetPresence { disk, opened_at, presence: Presence::GivenUp }

@@ -79,10 +79,9 @@ fn a_rebuild_that_only_a_drained_disk_could_take_says_so_and_ends_after_an_undra
     });
 }
 
-/// The undrain finds nothing to do and makes no change, so the drain's swap still succeeds.
+/// The undrain finds nothing to do, and must still make the drain's swap fail.
 #[test]
-#[should_panic(expected = "all say: an abandoned drain has followed an undrain")]
-fn known_issue_a_drain_that_is_abandoned_on_its_way_to_the_registry_follows_an_undrain() {
+fn a_drain_that_is_abandoned_on_its_way_to_the_registry_does_not_follow_an_undrain() {
     holds(async |stage| {
         stage.add_newcomer().await?;
         let (disks, is_connected) = (vec![stage.disk(A).id], Arc::new(AtomicBool::new(true)));
