@@ -31,8 +31,11 @@ pub struct Config {
     /// For unfinished heads, and for bodies on their way in and out.
     #[serde(alias = "upload_memory_mib")]
     pub client_memory_mib: u32,
-    /// How long a client may stop sending or receiving in the middle of a body.
+    /// How long a client may stop sending in the middle of a body.
     pub stall_timeout_s: u32,
+    /// How long a client may take nothing of an answer, if that is longer. A slow reader opens its TCP
+    /// window only now and then, and until then looks like one that has stopped.
+    pub download_stall_timeout_s: u32,
     /// How long a connection may take to bring the head of its next request.
     pub idle_timeout_s: u32,
 }
@@ -47,6 +50,7 @@ impl Default for Config {
             max_connections_per_address: 6144,
             client_memory_mib: 1024,
             stall_timeout_s: 20,
+            download_stall_timeout_s: 300,
             idle_timeout_s: 60,
         }
     }
@@ -75,8 +79,10 @@ impl Config {
         require(self.max_connections > 0, "max_connections", "at least 1")?;
         require(self.max_connections_per_address > 0, "max_connections_per_address", "at least 1")?;
         require(self.client_memory_mib >= 8, "client_memory_mib", "at least 8")?;
-        require((1..=86_400).contains(&self.stall_timeout_s), "stall_timeout_s", "1 to 86400")?;
-        require((1..=86_400).contains(&self.idle_timeout_s), "idle_timeout_s", "1 to 86400")
+        let timeout = |seconds, name| require((1..=86_400).contains(&seconds), name, "1 to 86400");
+        timeout(self.stall_timeout_s, "stall_timeout_s")?;
+        timeout(self.download_stall_timeout_s, "download_stall_timeout_s")?;
+        timeout(self.idle_timeout_s, "idle_timeout_s")
     }
 
     pub(crate) fn stall_timeout(&self) -> Duration {
@@ -99,6 +105,9 @@ impl Config {
             connections: connections.min(self.max_connections.into()) as usize,
             connections_per_address: self.max_connections_per_address as usize,
             stall: self.stall_timeout(),
+            download_stall: self
+                .stall_timeout()
+                .max(Duration::from_secs(self.download_stall_timeout_s.into())),
             idle: Duration::from_secs(self.idle_timeout_s.into()),
         }
     }

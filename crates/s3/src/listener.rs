@@ -130,7 +130,7 @@ async fn accept(listener: &TcpListener, limits: Limits) -> io::Result<(TcpStream
     let (stream, from) = listener.accept().await?;
     stream.set_nodelay(true)?;
     // The kernel then drops a client that stops reading, at no cost to those that do not.
-    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits.stall))?;
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits.download_stall))?;
     Ok((stream, cairn_net::client_at(from.ip())))
 }
 

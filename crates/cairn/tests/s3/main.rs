@@ -232,7 +232,7 @@ fn s3s_e2e_passes_but_for_session_tokens() {
 
 #[test]
 fn bad_input_is_refused_and_the_earlier_value_stays() {
-    run("bad_input", &cluster(&[]));
+    run("bad_input", &cluster(&["--set", "s3.download_stall_timeout_s=20"]));
 }
 
 #[test]
@@ -261,8 +261,7 @@ fn a_version_2_url_and_a_plus_have_only_one_reading() {
 }
 
 #[test]
-#[should_panic(expected = "AssertionError: a steady reader was cut off")]
-fn known_issue_a_download_that_is_read_very_slowly_is_cut_off() {
+fn a_download_that_is_read_very_slowly_is_not_cut_off() {
     run("slow_reader", &cluster(&["--set", "s3.stall_timeout_s=2"]));
 }
 

@@ -60,8 +60,10 @@ pub struct Limits {
     pub body_bytes: u64,
     /// For a request that waits for such memory.
     pub memory_wait: Duration,
-    /// For a TLS handshake, and for a client that has stopped reading.
+    /// For a TLS handshake.
     pub stall: Duration,
+    /// For a client that has stopped reading. It is evicted sooner if others need its room.
+    pub download_stall: Duration,
     /// For the head of a connection's next request.
     pub idle: Duration,
 }
