@@ -65,6 +65,7 @@ impl Change {
             | Self::BeginRound { .. }
             | Self::FinishRound { .. }
             | Self::FinishRoundOfAll { .. }
+            | Self::RegainVote { .. }
             | Self::Forgot { .. }
             | Self::Seal { .. }
             | Self::SealIdle { .. }

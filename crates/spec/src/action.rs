@@ -39,6 +39,8 @@ pub enum Action {
     Copy(Disk, Disk),
     /// The record of a disk's round reaches the map.
     FinishRound(Disk),
+    /// A disk that has no room to catch up gets its vote back, and stays behind.
+    RegainVote(Disk),
     /// A disk gives up its round.
     AbandonRound(Disk),
     /// A member that was rolled back past the floor drops its value, if that has been deleted.

@@ -17,6 +17,7 @@ pub fn quick() -> Vec<Bounds> {
         Bounds::new(&[Put, Get], &[Crash]),
         Bounds::new(&[Put, Get], &[RollBack]),
         Bounds::new(&[Put], &[MarkBehind, RollBack]),
+        Bounds::new(&[Put], &[MarkBehind, MarkBehind, RollBack]),
         Bounds::new(&[Put], &[MarkBehind, LoseFlushes]),
         Bounds::new(&[Put], &[Restore, Restore]),
         Bounds::new(&[Put], &[RollBack, RollBack]),

@@ -105,6 +105,7 @@ impl World {
             Action::BeginRound(disk) => next.begin_round(disk),
             Action::StartRound(disk, sources) => next.start_round(disk, sources),
             Action::Copy(disk, source) => next.copy(disk, source),
+            Action::RegainVote(disk) => next.regain_vote(disk),
             Action::FinishRound(disk) => next.finish_round(disk),
             Action::AbandonRound(disk) => next.rounds[disk as usize].take().map(drop),
             Action::DropDeleted(disk) => next.drop_deleted(disk),

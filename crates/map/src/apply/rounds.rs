@@ -114,6 +114,19 @@ impl Map {
         }
     }
 
+    pub(super) fn regain_vote(
+        &mut self,
+        id: DiskId,
+        began: Epoch,
+        partitions: &[PartitionId],
+    ) -> Applied {
+        let mut fit = partitions.to_vec();
+        fit.retain(|&it| self.may_vote_while_behind(it, id, began));
+        require(!fit.is_empty(), Refusal::Overtaken)?;
+        fit.into_iter().for_each(|it| self.disk_mut(id).unsynced.remove(it));
+        Ok(())
+    }
+
     pub(super) fn forgot(
         &mut self,
         id: DiskId,

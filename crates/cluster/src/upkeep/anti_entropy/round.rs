@@ -191,6 +191,7 @@ impl Rounds<'_> {
         if failures.values().any(|why| matches!(why, Refusal::Unreachable)) {
             self.probe(map).await?;
         }
+        self.regain_votes(map, &assignments, &failures).await;
         for Assignment { partition, sources } in &mut assignments {
             sources.retain(|source| !failures.contains_key(&(*partition, *source)));
         }
@@ -222,6 +223,29 @@ impl Rounds<'_> {
         let record = map.record_round(map.disk(id)?, opened_at, stamp, synced);
         let verdicts = host.persist(|| host.follower().propose_each(record.clone()));
         job.wait(Blocker::Registry, verdicts).await.iter().any(Result::is_ok).then_some(count)
+    }
+
+    /// Gets the disk's vote back where both peers were heard, and only a lack of room keeps it behind.
+    async fn regain_votes(
+        &self,
+        map: &Map,
+        assignments: &[Assignment],
+        failures: &BTreeMap<(PartitionId, DiskId), Refusal>,
+    ) {
+        let (disk, began) = (self.disk.id(), map.epoch());
+        let is_due = |&&Assignment { partition, ref sources }: &&Assignment| {
+            let mut refusals =
+                sources.iter().filter_map(|&it| failures.get(&(partition, it))).peekable();
+            refusals.peek().is_some()
+                && refusals.all(|why| matches!(why, Refusal::Full | Refusal::TooLarge))
+                && sources.len() == REPLICAS - 1
+                && map.may_vote_while_behind(partition, disk, began)
+        };
+        let partitions = Vec::from_iter(assignments.iter().filter(is_due).map(|it| it.partition));
+        if !partitions.is_empty() {
+            tracing::debug!(path = "vote-without-room", "{disk} in {partitions:?}");
+            self.host.ensure(Change::RegainVote { disk, began, partitions }).await.ok();
+        }
     }
 
     /// Notes the floors below which the disk has only now got everything.

@@ -555,7 +555,6 @@ fn a_full_disk_gets_its_vote_back_after_a_few_deletes_of_absent_keys() {
 }
 
 #[test]
-#[should_panic(expected = "all say: only one node is away, and a delete gives Err(Unavailable)")]
-fn known_issue_a_full_disk_gets_no_vote_back_after_many_deletes_of_absent_keys() {
+fn a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys() {
     a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150);
 }
