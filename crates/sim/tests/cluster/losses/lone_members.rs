@@ -445,3 +445,39 @@ fn keys_settle_though_the_peers_look_them_up_slowly() {
         expect_served(&stage, READER, "99").await
     });
 }
+
+/// The two runs leave the same map, flush counts, disk and folder. In one, C's value is stale.
+#[test]
+fn a_survivor_that_crashes_long_after_the_others_were_given_up_may_have_been_restored() {
+    for is_restored in [false, true] {
+        holds_uncached(async move |stage| {
+            let_it_settle(&stage).await;
+            let away = [A, B].map(|node| stage.isolate(node));
+            for node in [A, B] {
+                stage.give_up(node).await?;
+            }
+            let_it_settle(&stage).await;
+            expect_served(&stage, READER, KEY).await?;
+
+            let outage = stage.isolate(REGISTRY);
+            let registry = || (stage.map().epoch(), stage.registry.flush_counts());
+            let (before, image) = (registry(), stage.back_up(C));
+            drop(away);
+            if is_restored {
+                sleep(ms(1000)).await;
+                stage.client(A).put(KEY, 100).await.expect("three members need no registry");
+            }
+            let away = [A, B].map(|node| stage.isolate(node));
+            stage.restore(C, image);
+            assert_eq!(registry(), before);
+            drop(outage);
+            stage.machine(C).start();
+            until("C serves", || !stage.machine(C).replicas().is_empty()).await?;
+            assert!(stage.disk(C).rolled_back.is_empty(), "nothing shows the restore");
+            expect_errors(&stage, READER, KEY).await?;
+            drop(away);
+            stage.until_whole().await?;
+            expect_served(&stage, READER, KEY).await
+        });
+    }
+}
