@@ -13,7 +13,7 @@ use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
 /// A cluster with more disks than this records its seals and their rounds so many times a period.
-const TICKS_PER_PERIOD: u32 = 64;
+const TICKS_PER_PERIOD: u32 = 32;
 
 /// A partition's epoch and seal, half a period ago.
 type Sightings = BTreeMap<PartitionId, (Epoch, Epoch)>;

@@ -545,6 +545,7 @@ fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(count: usize) {
         assert!(get.is_ok(), "only one node is away, and a get gives {get:?}");
         let delete = stage.client(WRITER).delete(KEY).await;
         assert!(delete.is_ok(), "only one node is away, and a delete gives {delete:?}");
+        unfill(&stage, C).await;
         Ok(())
     });
 }

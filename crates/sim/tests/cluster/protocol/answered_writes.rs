@@ -91,7 +91,8 @@ fn nor_does_it_after_the_voters_have_restarted() {
 #[test]
 fn conditional_writes_can_do_without_a_member_again_after_a_flood_of_abandoned_puts() {
     let scene = async |stage: Stage| {
-        let flood = stage.machine(WRITER).perform(async |host| {
+        let machine = stage.machine(WRITER);
+        let flood = machine.perform(async |host| {
             let node = host.coordinator();
             let bucket = node.bucket("photos").await.expect("all are well");
             // Each is reserved and goes no further. A voter's table has room for 16,384.
@@ -113,5 +114,5 @@ fn conditional_writes_can_do_without_a_member_again_after_a_flood_of_abandoned_p
         assert!(written.is_ok(), "only one node is away, and a conditional put gives {written:?}");
         Ok(())
     };
-    campaign(2).run(|run| play(run, |_| {}, scene)).expect_no_violation();
+    play_on(&campaign(2), |_| {}, scene).expect_no_violation();
 }
