@@ -116,7 +116,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [A download that is read very slowly is cut off](a-slow-reader-is-cut-off.md) | **open** |
+| [A download that is read very slowly is cut off](a-slow-reader-is-cut-off.md) | fixed |
 | [Clients that pause in mid-put make a healthy disk refuse everybody](paused-puts-stall-a-disk.md) | fixed |
 | [A write that waits for its bucket to reopen stops its node from saving the map, for ever](a-waiting-write-holds-the-archive.md) | fixed |
 | [`accept-survivors` is refused for as long as `replace` keeps being tried on a damaged disk](a-damaged-disk-is-examined-twice.md) | fixed |
@@ -188,7 +188,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Moves that cannot be ratified keep members from catching up](unratified-moves-block-catching-up.md) | fixed |
 | [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | fixed |
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
-| [After many puts were shed, conditional writes fail with one node away](shed-puts-empty-the-table.md) | **open** |
+| [After many puts were shed, conditional writes fail with one node away](shed-puts-empty-the-table.md) | **partly fixed** |
 | [An object's room is counted three times if its coordinator dies just after completing it](a-completed-upload-is-counted-thrice.md) | **open** |
 
 ## Security

@@ -26,7 +26,7 @@ A member with no mark answers alone, with absence or with a version that is know
 C and the registry are the same in both. An answer of *u* is stale in the first. An answer of *v* is undone in the second, when A and B serve *u* afterwards. So the key gives an error, however long one waits,
 and so does a listing that reaches it. The node that acknowledged *v* does serve it, while it remembers that.
 
-**A survivor that crashes** has no vote until a round, as it may have lost its last flush unnoticed. A clean stop is fine. In a cluster of three, a node that starts alone serves nothing either way: it must first confirm the buckets with most nodes.
+**A survivor that crashes** has no vote until a round, as it may have lost its last flush unnoticed. [That cannot be avoided](../a-survivor-that-crashes.md). A clean stop is fine. In a cluster of three, a node that starts alone serves nothing either way: it must first confirm the buckets with most nodes.
 
 **A registry that restarts** while a node is dead is not vouched for, and may have been restored to before a mark. `trust-registry` lets the reads go on, and `status` says so.
 

@@ -55,5 +55,6 @@ Until the FIN arrives, every node receives the same bytes at the same times in b
 It would have to refuse every write that another may have overtaken on the way, and a request does not say when it was sent: a signature's date is in whole seconds by the client's clock, may be 15 minutes off, and in a presigned URL may be a week old.
 A deadline on that date would narrow the gap and not close it, and would refuse clients whose clocks S3 accepts. Only the client can close it, by sending `If-Match` or `If-None-Match`.
 
-An operator's command that is abandoned after it has asked for its sender also goes on. A tester paused a node within 4 ms of a `drain`, and in 38 tries of 300 the drain followed a later `undrain`.
-Asking again would only narrow that, since an `undrain` that finds nothing to do makes no change for the drain's swap to conflict with. No fix was tried. Test: `known_issue_a_drain_that_is_abandoned_on_its_way_to_the_registry_follows_an_undrain`.
+An operator's command that is abandoned after it has asked for its sender also went on. A tester paused a node within 4 ms of a `drain`, and in 38 tries of 300 the drain followed a later `undrain`.
+Asking again only narrows that, since an `undrain` that found nothing to do made no change for the drain's swap to conflict with. So both commands now always append a delta, and ask for their sender in each try.
+Test: `a_drain_that_is_abandoned_on_its_way_to_the_registry_does_not_follow_an_undrain`.

@@ -27,15 +27,15 @@ A late answer is now heeded: `members_that_were_full_and_are_slow_to_answer_do_n
 ## What is left
 
 A disk whose peers have ample room still takes every tombstone, and may then be [too full to catch up](too-full-to-catch-up.md): `known_issue_deletes_of_absent_keys_use_up_the_headroom_of_one_full_disk`.
-After a restart it then gets no vote back: `known_issue_a_full_disk_gets_no_vote_back_after_many_deletes_of_absent_keys`. Four cures failed.
+After a restart it then got no vote back. Four cures failed.
 
 - The full disk vetoes the delete. One faulty node then fails requests.
 - It refuses a tombstone for a key that it lacks, and is left behind. But it may be needed for a quorum to delete an object that it has missed (`a_disk_with_no_room_at_all_takes_every_delete_that_frees_some`).
 - It refuses only if the commit says that no member has the object. That was tried at its best, in a scene in which no deleted key has one. The disk's next round copied the tombstones, it ended as full as before, and the get failed on all 24 seeds.
 - Rounds too stop short of the headroom. The room is then kept, but no round ends, so the vote stays away: again 24 of 24.
 
-So the trouble is that a disk must have every tombstone to get its vote back. It cannot simply skip those of keys that it lacks. It would then count as complete, and as a survivor beside an old image it would let a deleted value return.
-What is left to try is a round that gives the vote back, and leaves the disk on record as behind, if both other members have all that it lacks. That changes the protocol and its model.
+So the trouble was that a disk had to have every tombstone to get its vote back. It cannot simply skip those of keys that it lacks. It would then count as complete, and as a survivor beside an old image it would let a deleted value return.
+It now [gets its vote back and stays behind](../a-vote-for-a-full-disk.md), if neither other member has a mark. Test: `a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys`.
 
 ### Deletes that free nothing
 
