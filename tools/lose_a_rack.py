@@ -80,7 +80,8 @@ class Cluster:
 
     def spawn(self, name: str, command: list[str]) -> Process:
         with (self.folder / f"{name}.log").open("a") as log:
-            return subprocess.Popen(command, stdout=log, stderr=log)
+            # Linux may share processors out by session, and each process stands for a machine.
+            return subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
 
     def start_member(self, host: str) -> Process:
         command = ["etcd", f"--name={host}", f"--data-dir={self.folder / host}"]
