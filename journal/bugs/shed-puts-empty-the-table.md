@@ -10,4 +10,4 @@ Kind: hang or crash. Status: partly fixed. Found by: a tester, by reading the co
 
 **What is left.** The error remains if a member goes away before that seal, which comes within about one period of `seal_every`. It cannot be avoided then: a failed put that the table has dropped may lie on the absent member.
 
-**Test.** `conditional_writes_can_do_without_a_member_again_after_a_flood_of_abandoned_puts`. For what is left, `known_issue_many_shed_puts_of_other_keys_fail_a_conditional_write_with_one_node_away`, in `crates/cluster/src/tests/conditions.rs`.
+**Test.** `after_a_seal_conditional_writes_can_do_without_a_member_again`. For what is left, `known_issue_many_shed_puts_of_other_keys_fail_a_conditional_write_with_one_node_away`, in `crates/cluster/src/tests/conditions.rs`.

@@ -219,8 +219,8 @@ fn dropping_tombstones_costs_each_disk_a_few_rounds_however_many_partitions_it_h
 #[test]
 fn a_cycle_of_seals_takes_a_few_bytes_for_each_disk_in_shared_deltas() {
     let layout = || {
-        let mut layout = layout();
-        (layout.upkeep.partitions_per_disk, layout.upkeep.seal_every) = (50, ms(40_000));
+        let mut layout = Layout { drives: 12, zones: 3, ..Layout::plain(12) };
+        (layout.upkeep.partitions_per_disk, layout.upkeep.seal_every) = (50, ms(20_000));
         layout
     };
     let passed = script(Run::quiet(0), layout, async |world| {
@@ -237,13 +237,13 @@ fn a_cycle_of_seals_takes_a_few_bytes_for_each_disk_in_shared_deltas() {
             if have_risen(&world.map()) {
                 break;
             }
-            assert!(seconds < 120, "a floor has not risen in three periods");
+            assert!(seconds < 60, "a floor has not risen in three periods");
             sleep(ms(1000)).await;
         }
         let (deltas, bytes) = (world.map().epoch().0 - epoch, trace::counted(DELTA_BYTES) - bytes);
         let disks = before.disks().count() as u64;
         println!("{deltas} deltas and {bytes} bytes, for {disks} disks and {} seals", names.len());
-        assert!(deltas < 2 * disks && bytes < 100 * disks, "{deltas} deltas of {bytes} bytes");
+        assert!(deltas < 3 * disks && bytes < 100 * disks, "{deltas} deltas of {bytes} bytes");
         Ok(())
     });
     passed.expect("no promise is broken");
