@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, BucketId, Right};
+use crate::{Bucket, BucketId, PrefixRight, Public, Right};
 
 /// What a client signs its requests with.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,54 +22,6 @@ pub struct AccessKey {
     /// When it stops working, if ever, in seconds since 1970.
     #[serde(default)]
     pub expires_s: Option<i64>,
-}
-
-/// A right on only those names in a bucket that begin with one of some prefixes.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PrefixRight {
-    /// Below [`Right::Owner`], which is about a whole bucket.
-    pub right: Right,
-    /// One or more.
-    pub prefixes: Vec<String>,
-}
-
-impl PrefixRight {
-    /// Whether it is about `name`, and so about all that begin with that.
-    pub fn covers(&self, name: &str) -> bool {
-        self.prefixes.iter().any(|prefix| name.starts_with(prefix))
-    }
-
-    pub(crate) fn includes(&self, other: &Self) -> bool {
-        self.right >= other.right && other.prefixes.iter().all(|prefix| self.covers(prefix))
-    }
-}
-
-/// What anybody may do with a bucket, even without a key.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Public {
-    /// Nothing.
-    #[default]
-    No,
-    /// Get the objects whose names they know.
-    Unlisted,
-    /// List them too.
-    Listed,
-}
-
-/// From whether its ACL is `public-read`.
-impl From<bool> for Public {
-    fn from(public_read: bool) -> Self {
-        if public_read { Self::Listed } else { Self::No }
-    }
-}
-
-impl std::str::FromStr for Public {
-    type Err = serde::de::value::Error;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Self::deserialize(serde::de::value::StrDeserializer::new(text))
-    }
 }
 
 impl AccessKey {

@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Epoch, ModeChanges, PrefixRight, Settings};
+use crate::{BucketId, Epoch, ModeChanges, Settings};
 
 /// A namespace for objects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +111,26 @@ impl FromStr for Right {
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let mut all = [Self::Read, Self::Write, Self::Owner].into_iter();
         all.find(|right| right.to_string() == text).ok_or("a right is read, write or owner")
+    }
+}
+
+/// A right on only those names in a bucket that begin with one of some prefixes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PrefixRight {
+    /// Below [`Right::Owner`], which is about a whole bucket.
+    pub right: Right,
+    /// One or more.
+    pub prefixes: Vec<String>,
+}
+
+impl PrefixRight {
+    /// Whether it is about `name`, and so about all that begin with that.
+    pub fn covers(&self, name: &str) -> bool {
+        self.prefixes.iter().any(|prefix| name.starts_with(prefix))
+    }
+
+    pub(crate) fn includes(&self, other: &Self) -> bool {
+        self.right >= other.right && other.prefixes.iter().all(|prefix| self.covers(prefix))
     }
 }
 
