@@ -67,8 +67,10 @@ impl Change {
             | Self::BeginRound { .. }
             | Self::FinishRound { .. }
             | Self::FinishRoundOfAll { .. }
+            | Self::RegainVote { .. }
             | Self::Forgot { .. }
             | Self::Seal { .. }
+            | Self::SealIdle { .. }
             | Self::Fence { .. }
             | Self::Place { .. }
             | Self::Split { .. }
