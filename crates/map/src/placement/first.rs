@@ -1,14 +1,15 @@
 //! How many partitions there should be, and where a new cluster puts them.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::iter;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::fleet::{DiskIndex, Fleet};
+use super::mix::mix;
 use super::room::room;
+use super::triples::Sharing;
 use crate::Shortfall;
 use crate::{Change, Map, Partition, REPLICAS};
 
@@ -24,16 +25,12 @@ pub fn first(map: &Map, per_disk: u32) -> Result<Change, Shortfall> {
 
     // No domain has more than `count` seats, so if its seats are listed together, and the list is
     // cut into three columns, then no row has two of them.
-    let mut by_domain = vec![Vec::new(); fleet.domains];
-    for (disk, seats) in apportion(&fleet, count).into_iter().enumerate() {
-        by_domain[fleet.domain_of[disk]].extend(iter::repeat_n(disk, seats));
-    }
-    by_domain.iter_mut().for_each(|seats| seats.shuffle(&mut fleet.random));
-    let listed = by_domain.concat();
+    let group = Sharing::new(&fleet, count).group;
+    let listed = list_seats(&mut fleet, count, group);
     let row = |row| std::array::from_fn(|column| listed[column * count + row]);
     let mut rows: Vec<[DiskIndex; REPLICAS]> = (0..count).map(row).collect();
 
-    mix(&mut fleet, &mut rows);
+    mix(&mut fleet, &mut rows, group);
     let seats = rows.into_iter().map(|row| row.map(|disk| fleet.disks[disk].id)).collect();
     Ok(Change::Place { seats })
 }
@@ -67,21 +64,28 @@ fn apportion(fleet: &Fleet<'_>, count: usize) -> Vec<usize> {
     seats
 }
 
-/// Swaps seats at random, so that a disk's peers are all over the cluster and not in the few
-/// domains that were listed beside its own.
-fn mix(fleet: &mut Fleet<'_>, rows: &mut [[DiskIndex; REPLICAS]]) {
-    let Fleet { domain_of, random, .. } = fleet;
-    let fits = |row: [DiskIndex; REPLICAS], column: usize, disk: DiskIndex| {
-        (0..REPLICAS).all(|other| other == column || domain_of[row[other]] != domain_of[disk])
-    };
-    for here in 0..rows.len() {
-        for column in 0..REPLICAS {
-            let seat = random.random_range(0..rows.len() * REPLICAS);
-            let (there, its_column) = (seat / REPLICAS, seat % REPLICAS);
-            let (ours, theirs) = (rows[here][column], rows[there][its_column]);
-            if fits(rows[here], column, theirs) && fits(rows[there], its_column, ours) {
-                (rows[here][column], rows[there][its_column]) = (theirs, ours);
-            }
-        }
+/// All seats, with each domain's together. Cut into blocks of `group`, nearly every block is on one
+/// node, and on as many of its disks as it can be.
+fn list_seats(fleet: &mut Fleet<'_>, count: usize, group: usize) -> Vec<DiskIndex> {
+    let mut by_domain = vec![BTreeMap::<_, Vec<_>>::new(); fleet.domains];
+    for (disk, seats) in apportion(fleet, count).into_iter().enumerate() {
+        // A disk's seats lie evenly through its node's, each at a random place in its own stretch.
+        let mut place = |nth| (nth << 32 | u64::from(fleet.random.random::<u32>())) / seats as u64;
+        let places = (0..seats as u64).map(|nth| (place(nth), disk));
+        by_domain[fleet.domain_of[disk]].entry(fleet.node_of[disk]).or_default().extend(places);
     }
+    let mut listed = Vec::new();
+    for nodes in by_domain {
+        let start = listed.len().next_multiple_of(group);
+        for mut seats in nodes.into_values() {
+            seats.sort_unstable();
+            listed.extend(seats.into_iter().map(|(_, disk)| disk));
+        }
+        let whole_blocks = listed.get(start..).unwrap_or_default().chunks_exact(group);
+        let mut blocks = Vec::from_iter(whole_blocks);
+        blocks.shuffle(&mut fleet.random);
+        let shuffled = blocks.concat();
+        listed.iter_mut().skip(start).zip(shuffled).for_each(|(seat, disk)| *seat = disk);
+    }
+    listed
 }

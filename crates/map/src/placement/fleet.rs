@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_xoshiro::Xoshiro256PlusPlus;
 
-use crate::{Disk, DiskId, Map, REPLICAS};
+use crate::{Disk, DiskId, Map, NodeId, REPLICAS};
 
 /// A disk's place in [`Fleet::disks`].
 pub(super) type DiskIndex = usize;
@@ -22,6 +22,7 @@ pub(super) struct Fleet<'a> {
     /// Shuffled, so that ties between equal disks do not all go to the first few nodes.
     pub(super) disks: Vec<&'a Disk>,
     pub(super) domain_of: Vec<Domain>,
+    pub(super) node_of: Vec<NodeId>,
     pub(super) domains: usize,
     /// Whether each disk is one that partitions may stay on.
     pub(super) in_service: Vec<bool>,
@@ -51,7 +52,8 @@ impl<'a> Fleet<'a> {
         };
         let domain_of = disks.iter().map(number).collect();
         let in_service = disks.iter().map(|disk| stays(disk)).collect();
-        Self { disks, domain_of, domains: numbers.len(), in_service, random, index_by_id }
+        let node_of = disks.iter().map(|disk| disk.node).collect();
+        Self { disks, domain_of, node_of, domains: numbers.len(), in_service, random, index_by_id }
     }
 
     pub(super) fn index(&self, disk: DiskId) -> DiskIndex {

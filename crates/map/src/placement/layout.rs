@@ -1,8 +1,12 @@
 //! A scratch copy of who sits where, that knows which disk has the best claim to any seat.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 
+use rustc_hash::FxHashMap;
+
 use super::fleet::{DiskIndex, Domain, Fleet, Fullness};
+use super::triples::{self, Triple};
 use crate::{Map, PartitionId, Presence, REPLICAS};
 
 /// A disk's bid for one more seat. The least is the strongest.
@@ -19,6 +23,8 @@ pub(super) struct Layout<'a> {
     /// The strongest claim of each domain. A partition rules out whole domains, and this lets a
     /// search step over them.
     leaders: BTreeSet<Claim>,
+    /// How many partitions each triple in use has. Counted only if a plan asks.
+    triple_sizes: OnceCell<FxHashMap<Triple, u32>>,
 }
 
 impl<'a> Layout<'a> {
@@ -31,6 +37,7 @@ impl<'a> Layout<'a> {
             domain_seats: vec![0; fleet.domains],
             claims: vec![BTreeSet::new(); fleet.domains],
             leaders: BTreeSet::new(),
+            triple_sizes: OnceCell::new(),
             fleet,
         };
         for &disk in layout.rows.as_flattened() {
@@ -51,9 +58,44 @@ impl<'a> Layout<'a> {
         self.disk_seats[disk]
     }
 
+    pub(super) fn triple(&self, partition: PartitionId) -> Triple {
+        triples::sorted(self.row(partition).map(|disk| self.fleet.node_of[disk]))
+    }
+
+    /// How many triples are in use.
+    pub(super) fn triples(&self) -> usize {
+        self.triple_sizes().len()
+    }
+
+    /// How many partitions are on `triple`.
+    pub(super) fn triple_size(&self, triple: Triple) -> usize {
+        self.triple_sizes().get(&triple).map_or(0, |&size| size as usize)
+    }
+
+    fn triple_sizes(&self) -> &FxHashMap<Triple, u32> {
+        self.triple_sizes.get_or_init(|| {
+            let mut sizes = FxHashMap::default();
+            for id in (0..self.rows.len() as u32).map(PartitionId) {
+                *sizes.entry(self.triple(id)).or_default() += 1;
+            }
+            sizes
+        })
+    }
+
+    /// Whether `to` is active, and in another domain than the members that would stay.
+    pub(super) fn may_replace(&self, id: PartitionId, from: DiskIndex, to: DiskIndex) -> bool {
+        let is_apart = |disk| disk == from || self.domain(disk) != self.domain(to);
+        self.is_active(to) && self.row(id).into_iter().all(is_apart)
+    }
+
     /// Whether `disk` takes part in balancing. One that is silent keeps what it has.
     pub(super) fn is_active(&self, disk: DiskIndex) -> bool {
         self.fleet.in_service[disk] && self.fleet.disks[disk].presence == Presence::Up
+    }
+
+    /// How strongly `disk` claims one more seat.
+    pub(super) fn claim(&self, disk: DiskIndex) -> Fullness {
+        self.fleet.fullness(disk, self.disk_seats[disk] + 1)
     }
 
     /// What a claim has to beat to take a seat from `disk`.
@@ -90,8 +132,15 @@ impl<'a> Layout<'a> {
     }
 
     pub(super) fn hand_over(&mut self, partition: PartitionId, from: DiskIndex, to: DiskIndex) {
+        let left = self.triple(partition);
         let row = &mut self.rows[partition.0 as usize];
         *row = row.map(|disk| if disk == from { to } else { disk });
+        let joined = self.triple(partition);
+        if let Some(sizes) = self.triple_sizes.get_mut() {
+            *sizes.entry(joined).or_default() += 1;
+            let rest = sizes.remove(&left).expect("it was counted") - 1;
+            sizes.extend((rest > 0).then_some((left, rest)));
+        }
         self.recount(from, -1);
         self.recount(to, 1);
     }

@@ -12,8 +12,10 @@
 mod first;
 mod fleet;
 mod layout;
+mod mix;
 mod plan;
 mod room;
+mod triples;
 
 pub use first::{PARTITIONS_PER_DISK, first, split};
 pub use plan::{Obstacles, Plan, Reason, Step, plan};

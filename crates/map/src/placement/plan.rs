@@ -1,13 +1,15 @@
 //! The moves that a map calls for: to rebuild, to drain, to spread over zones and to balance.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+mod balance;
+mod regroup;
 
-use rand::Rng;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::fleet::DiskIndex;
-use super::layout::{Claim, Layout};
+use super::layout::Layout;
 use super::room::{PLANNED_FILL_PERCENT, REBUILD_FILL_PERCENT};
+use super::triples::{Sharing, Triple};
 use crate::Shortfall;
 use crate::{Change, DiskId, Map, Move, NodeId, Partition, PartitionId, Presence, REPLICAS};
 
@@ -45,6 +47,8 @@ pub enum Reason {
     Spread,
     /// A member has more than its share.
     Balance,
+    /// Too many different sets of three nodes hold partitions.
+    Regroup,
 }
 
 /// One change to one partition.
@@ -73,24 +77,22 @@ pub struct Plan {
 /// Rebuilds all start at once. Other moves start only onto a disk that is joining fewer than
 /// `joins_per_disk` partitions, so plan again as they end.
 pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, obstacles: &Obstacles) -> Plan {
-    let layout = Layout::new(map);
-    let mut planner = Planner {
-        map,
-        obstacles,
-        partition_bytes: stored_bytes / u64::from(map.partition_count().max(1)),
-        joins_per_disk,
-        joins: vec![0; layout.fleet.disks.len()],
-        busy: vec![false; map.partition_count() as usize],
-        gained: vec![Vec::new(); layout.fleet.disks.len()],
-        without_room: 0,
-        without_disk: 0,
-        plan: Plan::default(),
-        layout,
-    };
+    let new_planner = || Planner::new(map, stored_bytes, joins_per_disk, obstacles);
+    let mut planner = new_planner();
     planner.review_moves();
     planner.evict();
     planner.relieve();
     planner.balance();
+    let is_emptying = map.disks().any(|it| !it.is_in_service() && !it.partitions.is_empty());
+    if planner.plan.steps.is_empty() && !is_emptying {
+        // Swaps go by the seats as they are, without the moves that cannot start.
+        let remaining = planner.plan.remaining;
+        if remaining > 0 {
+            planner = new_planner();
+        }
+        planner.regroup();
+        planner.plan.remaining += remaining;
+    }
 
     // Room comes first: each move that is cancelled for lack of it bars its disk for a while.
     let shortfall = match (planner.without_room, planner.without_disk) {
@@ -115,6 +117,7 @@ struct Planner<'a> {
     obstacles: &'a Obstacles,
     partition_bytes: u64,
     layout: Layout<'a>,
+    sharing: Sharing,
     joins_per_disk: usize,
     /// For each disk, how many partitions it is joining, or is to start to.
     joins: Vec<usize>,
@@ -122,12 +125,38 @@ struct Planner<'a> {
     busy: Vec<bool>,
     /// For each disk, the partitions that this plan gives it.
     gained: Vec<Vec<PartitionId>>,
+    /// For each triple that a member must leave, the node that was last given one of its seats.
+    successors: BTreeMap<Triple, NodeId>,
     without_room: usize,
     without_disk: usize,
     plan: Plan,
 }
 
 impl<'a> Planner<'a> {
+    fn new(
+        map: &'a Map,
+        stored_bytes: u64,
+        joins_per_disk: usize,
+        obstacles: &'a Obstacles,
+    ) -> Self {
+        let layout = Layout::new(map);
+        Self {
+            map,
+            obstacles,
+            partition_bytes: stored_bytes / u64::from(map.partition_count().max(1)),
+            joins_per_disk,
+            joins: vec![0; layout.fleet.disks.len()],
+            busy: vec![false; map.partition_count() as usize],
+            gained: vec![Vec::new(); layout.fleet.disks.len()],
+            sharing: Sharing::new(&layout.fleet, map.partition_count() as usize),
+            successors: BTreeMap::new(),
+            without_room: 0,
+            without_disk: 0,
+            plan: Plan::default(),
+            layout,
+        }
+    }
+
     fn review_moves(&mut self) {
         for id in self.map.moving() {
             let Some(moving) = self.partition(id).moving else { continue };
@@ -190,9 +219,10 @@ impl<'a> Planner<'a> {
     /// Moves the seats that cannot stay where they are. The most urgent get the room first.
     fn evict(&mut self) {
         let ids = (0..self.map.partition_count()).map(PartitionId);
-        let mut troubled: Vec<_> = ids.filter_map(|id| Some((self.misfit(id)?.0, id))).collect();
+        let mut troubled: Vec<_> =
+            ids.filter_map(|id| Some((self.misfit(id)?.0, self.layout.triple(id), id))).collect();
         troubled.sort_unstable();
-        for (_, id) in troubled {
+        for (_, _, id) in troubled {
             while let Some((reason, from)) = self.misfit(id) {
                 let moved = match reason {
                     Reason::Reseat => self.reseat(id),
@@ -269,9 +299,32 @@ impl<'a> Planner<'a> {
     }
 
     fn replace(&mut self, id: PartitionId, from: DiskIndex, reason: Reason) -> Option<()> {
-        let to = self.find_disk(id, beside(self.layout.row(id), from), reason)?;
+        let best = self.find_disk(id, beside(self.layout.row(id), from), reason)?;
+        let to = self.equal_on_successor(id, from, best).unwrap_or(best);
+        if self.sharing.group > 1 {
+            self.successors.insert(self.layout.triple(id), self.layout.fleet.node_of[to]);
+        }
         self.hand_over(id, from, to, reason);
         Some(())
+    }
+
+    /// A disk with as good a claim as `best`, on the node that the last partition of the same triple
+    /// went to. The two then still share a triple.
+    fn equal_on_successor(
+        &self,
+        id: PartitionId,
+        from: DiskIndex,
+        best: DiskIndex,
+    ) -> Option<DiskIndex> {
+        let (layout, fleet) = (&self.layout, &self.layout.fleet);
+        let disks = self.map.disks_of(*self.successors.get(&layout.triple(id))?);
+        disks.filter(|disk| disk.takes(id)).map(|disk| fleet.index(disk.id)).find(|&disk| {
+            layout.claim(disk) <= layout.claim(best)
+                && layout.may_replace(id, from, disk)
+                && self.has_room(disk)
+                && self.fits(disk, 1, PLANNED_FILL_PERCENT)
+                && self.reaches(disk, beside(layout.row(id), from))
+        })
     }
 
     fn reseat(&mut self, id: PartitionId) -> Option<()> {
@@ -350,7 +403,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Whether `disk` can start a move that is not urgent.
-    fn may_join_more(&self, disk: DiskIndex) -> bool {
+    fn may_join(&self, disk: DiskIndex, _reason: Reason) -> bool {
         self.joins[disk] < self.joins_per_disk && self.has_room(disk)
     }
 
@@ -372,45 +425,6 @@ impl<'a> Planner<'a> {
     fn fits(&self, disk: DiskIndex, more: u64, percent: u64) -> bool {
         let limit_bytes = self.layout.fleet.disks[disk].capacity_bytes / 100 * percent;
         (self.layout.seats(disk) as u64 + more).saturating_mul(self.partition_bytes) <= limit_bytes
-    }
-
-    /// Takes seats from the fullest disk, until no disk has one that another claims more strongly.
-    fn balance(&mut self) {
-        let disks = (0..self.gained.len()).filter(|&disk| self.layout.is_active(disk));
-        let mut holders: BinaryHeap<_> = disks.map(|disk| (self.layout.hold(disk), disk)).collect();
-        while let Some((hold, from)) = holders.pop() {
-            if hold != self.layout.hold(from) {
-                continue;
-            }
-            if let Some(((_, to), id)) = self.weakest_seat(from) {
-                self.hand_over(id, from, to, Reason::Balance);
-                holders.extend([from, to].map(|disk| (self.layout.hold(disk), disk)));
-            }
-        }
-    }
-
-    /// The seat of `holder` that is claimed most strongly, if that beats its hold. Among equals,
-    /// one that can move now, picked at random so that the taker gets peers from everywhere.
-    fn weakest_seat(&mut self, holder: DiskIndex) -> Option<(Claim, PartitionId)> {
-        let hold = self.layout.hold(holder);
-        let (strongest, _) = self.layout.best_rival(holder).filter(|claim| claim.0 < hold)?;
-        let held = self.layout.fleet.disks[holder].partitions.as_slice();
-        let (before, after) = held.split_at(self.layout.fleet.random.random_range(0..=held.len()));
-
-        let mut best = None;
-        for &id in after.iter().chain(before).chain(&self.gained[holder]) {
-            let row = self.layout.row(id);
-            let claim = || self.layout.best_claim(beside(row, holder), |_| true);
-            let Some(claim) = row.contains(&holder).then(claim).flatten() else { continue };
-            let rank = (claim.0, !self.can_start(id, holder, claim.1, Reason::Balance));
-            if claim.0 < hold && best.is_none_or(|(best, _)| rank < best) {
-                best = Some((rank, (claim, id)));
-                if claim.0 == strongest && (!rank.1 || !self.may_join_more(claim.1)) {
-                    break;
-                }
-            }
-        }
-        best.map(|(_, seat)| seat)
     }
 
     fn hand_over(&mut self, id: PartitionId, from: DiskIndex, to: DiskIndex, reason: Reason) {
@@ -438,7 +452,7 @@ impl<'a> Planner<'a> {
         let fit =
             |disk: DiskIndex| if urgent { !self.is_away(disk) } else { self.is_sound(id, disk) };
         !self.busy[id.0 as usize]
-            && (urgent || self.may_join_more(to))
+            && (urgent || self.may_join(to, reason))
             && beside(self.layout.row(id), from).all(fit)
             && disks[to].takes(id)
             && self.reaches(to, beside(self.layout.row(id), from))

@@ -2,6 +2,8 @@
 //!
 //! `cargo test --release -p cairn-map --test placement -- --nocapture` prints the figures.
 
+mod triples;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -21,10 +23,16 @@ struct Cluster {
 
 impl Cluster {
     /// Node `n` is in zone `n % zones`, with disks of the sizes, in TB, that `sizes(n)` gives.
-    fn new(nodes: usize, zones: usize, sizes: impl Fn(usize) -> Vec<u64>) -> Self {
+    fn unplaced(nodes: usize, zones: usize, sizes: impl Fn(usize) -> Vec<u64>) -> Self {
         let map = Map::new(ClusterId(1), (2, 3));
         let mut cluster = Self { map, stored_bytes: 0, slowest_plan: Duration::ZERO };
         (0..nodes).for_each(|node| drop(cluster.add_node(node % zones, &sizes(node))));
+        cluster
+    }
+
+    /// The same, with its first placement.
+    fn new(nodes: usize, zones: usize, sizes: impl Fn(usize) -> Vec<u64>) -> Self {
+        let mut cluster = Self::unplaced(nodes, zones, sizes);
         let start = Instant::now();
         let place = placement::first(&cluster.map, PARTITIONS_PER_DISK).expect("three nodes");
         cluster.slowest_plan = start.elapsed();
