@@ -23,6 +23,8 @@ pub(super) struct Layout<'a> {
     /// The strongest claim of each domain. A partition rules out whole domains, and this lets a
     /// search step over them.
     leaders: BTreeSet<Claim>,
+    /// The disks that make no claims, though they are active.
+    withdrawn: Vec<bool>,
     /// How many partitions each triple in use has. Counted only if a plan asks.
     triple_sizes: OnceCell<FxHashMap<Triple, u32>>,
 }
@@ -37,6 +39,7 @@ impl<'a> Layout<'a> {
             domain_seats: vec![0; fleet.domains],
             claims: vec![BTreeSet::new(); fleet.domains],
             leaders: BTreeSet::new(),
+            withdrawn: vec![false; fleet.disks.len()],
             triple_sizes: OnceCell::new(),
             fleet,
         };
@@ -145,6 +148,12 @@ impl<'a> Layout<'a> {
         self.recount(to, 1);
     }
 
+    /// From now on, `disk` claims no seat.
+    pub(super) fn withdraw(&mut self, disk: DiskIndex) {
+        self.withdrawn[disk] = true;
+        self.recount(disk, 0);
+    }
+
     pub(super) fn domain(&self, disk: DiskIndex) -> Domain {
         self.fleet.domain_of[disk]
     }
@@ -159,7 +168,9 @@ impl<'a> Layout<'a> {
         let claims = &mut self.claims[domain];
         let led = claims.first().copied();
         claims.remove(&(self.fleet.fullness(disk, before + 1), disk));
-        claims.insert((self.fleet.fullness(disk, self.disk_seats[disk] + 1), disk));
+        if !self.withdrawn[disk] {
+            claims.insert((self.fleet.fullness(disk, self.disk_seats[disk] + 1), disk));
+        }
         if led.as_ref() != claims.first() {
             led.inspect(|led| _ = self.leaders.remove(led));
             self.leaders.extend(claims.first());

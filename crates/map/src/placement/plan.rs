@@ -2,8 +2,8 @@
 
 mod balance;
 mod regroup;
+mod relief;
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::fleet::DiskIndex;
@@ -26,6 +26,8 @@ pub struct Obstacles {
     pub fill_percent: BTreeMap<DiskId, u64>,
     /// The disks that are given up and still answer, as one does that has left its path.
     pub doomed: BTreeSet<DiskId>,
+    /// How often each partition has been moved off a disk that was nearly full.
+    pub early_reliefs: BTreeMap<PartitionId, u32>,
 }
 
 /// Why a step is taken, most urgent first.
@@ -45,6 +47,8 @@ pub enum Reason {
     Full,
     /// Two members share a zone, and there are three.
     Spread,
+    /// A member is nearly full, and another disk is not.
+    Filling,
     /// A member has more than its share.
     Balance,
     /// Too many different sets of three nodes hold partitions.
@@ -58,6 +62,14 @@ pub struct Step {
     pub reason: Reason,
     /// What to propose.
     pub change: Change,
+}
+
+impl Step {
+    /// The partition that it starts to move, if it does so for `reason`.
+    pub fn moves_for(&self, reason: Reason) -> Option<PartitionId> {
+        let Change::StartMove { partition, .. } = self.change else { return None };
+        (self.reason == reason).then_some(partition)
+    }
 }
 
 /// What to do next about placement.
@@ -83,6 +95,7 @@ pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, obstacles: &Obs
     planner.evict();
     planner.relieve();
     planner.balance();
+    planner.relieve_early();
     let is_emptying = map.disks().any(|it| !it.is_in_service() && !it.partitions.is_empty());
     if planner.plan.steps.is_empty() && !is_emptying {
         // Swaps go by the seats as they are, without the moves that cannot start.
@@ -121,6 +134,8 @@ struct Planner<'a> {
     joins_per_disk: usize,
     /// For each disk, how many partitions it is joining, or is to start to.
     joins: Vec<usize>,
+    /// For each disk, whether it is giving up a seat, or is to start to.
+    is_giving: Vec<bool>,
     /// For each partition, whether it is moving or has a move planned.
     busy: Vec<bool>,
     /// For each disk, the partitions that this plan gives it.
@@ -146,6 +161,7 @@ impl<'a> Planner<'a> {
             partition_bytes: stored_bytes / u64::from(map.partition_count().max(1)),
             joins_per_disk,
             joins: vec![0; layout.fleet.disks.len()],
+            is_giving: vec![false; layout.fleet.disks.len()],
             busy: vec![false; map.partition_count() as usize],
             gained: vec![Vec::new(); layout.fleet.disks.len()],
             sharing: Sharing::new(&layout.fleet, map.partition_count() as usize),
@@ -163,6 +179,7 @@ impl<'a> Planner<'a> {
             let [from, to] = [moving.from, moving.to].map(|disk| self.layout.fleet.index(disk));
             self.busy[id.0 as usize] = true;
             self.joins[to] += 1;
+            self.is_giving[from] = true;
             // Moves are started on an estimate. What a disk has copied of too many would keep it
             // full, and refusing its clients, for ever. Nor may a move that can wait hold on to its
             // room: the seats that the disk is giving up may be waiting for another full disk.
@@ -233,46 +250,6 @@ impl<'a> Planner<'a> {
                 }
             }
         }
-    }
-
-    /// Takes a seat from each disk that has no room for what it has missed. One at a time, as that
-    /// may be room enough for all the rest.
-    fn relieve(&mut self) {
-        for disk in self.obstacles.full.iter().filter_map(|&disk| self.map.disk(disk)) {
-            let is_busy = |id: PartitionId| self.busy[id.0 as usize];
-            if !disk.is_in_service()
-                || !disk.leftover.is_empty()
-                || disk.partitions.iter().any(is_busy)
-            {
-                continue;
-            }
-            let from = self.layout.fleet.index(disk.id);
-            let relief = disk
-                .behind
-                .iter()
-                .filter(|id| !self.obstacles.tried.contains(id))
-                .find_map(|id| Some((id, self.roomiest_successor(id, from)?)));
-            if let Some((id, to)) = relief {
-                self.hand_over(id, from, to, Reason::Full);
-            }
-        }
-    }
-
-    /// The partition may be far larger than the estimate, so it goes where there really is most room.
-    /// So may those that a disk is joining already, and each counts for an equal share of its room.
-    fn roomiest_successor(&self, id: PartitionId, from: DiskIndex) -> Option<DiskIndex> {
-        let (layout, neighbours) = (&self.layout, beside(self.layout.row(id), from));
-        let able = |&to: &DiskIndex| {
-            layout.is_active(to)
-                && neighbours.clone().all(|it| layout.domain(it) != layout.domain(to))
-                && self.fits(to, 1, REBUILD_FILL_PERCENT)
-                && self.can_start(id, from, to, Reason::Full)
-        };
-        (0..layout.fleet.disks.len()).filter(able).min_by_key(|&to| {
-            let has_reported = self.obstacles.fill_percent.contains_key(&layout.fleet.disks[to].id);
-            let share_bytes = self.room_bytes(to) / (self.joins[to] as u64 + 1);
-            (Reverse((has_reported, share_bytes)), layout.fleet.fullness(to, layout.seats(to) + 1))
-        })
     }
 
     /// The member that most needs to leave a partition, and why.
@@ -403,22 +380,29 @@ impl<'a> Planner<'a> {
     }
 
     /// Whether `disk` can start a move that is not urgent.
-    fn may_join(&self, disk: DiskIndex, _reason: Reason) -> bool {
-        self.joins[disk] < self.joins_per_disk && self.has_room(disk)
+    fn may_join(&self, disk: DiskIndex, reason: Reason) -> bool {
+        // Or balancing would bring back the seats that a disk gave up as it filled.
+        let percent =
+            if reason > Reason::Spread { PLANNED_FILL_PERCENT } else { REBUILD_FILL_PERCENT };
+        self.joins[disk] < self.joins_per_disk && self.has_room_within(disk, percent)
     }
 
     /// Whether `disk` has room for one more move now, while it still holds all that it is giving up.
     fn has_room(&self, disk: DiskIndex) -> bool {
-        let joining_bytes = (self.joins[disk] as u64 + 1).saturating_mul(self.partition_bytes);
-        !self.obstacles.full.contains(&self.layout.fleet.disks[disk].id)
-            && joining_bytes <= self.room_bytes(disk)
+        self.has_room_within(disk, REBUILD_FILL_PERCENT)
     }
 
-    /// How much moves may still add to `disk`, by its last report.
-    fn room_bytes(&self, disk: DiskIndex) -> u64 {
+    fn has_room_within(&self, disk: DiskIndex, percent: u64) -> bool {
+        let joining_bytes = (self.joins[disk] as u64 + 1).saturating_mul(self.partition_bytes);
+        !self.obstacles.full.contains(&self.layout.fleet.disks[disk].id)
+            && joining_bytes <= self.room_bytes(disk, percent)
+    }
+
+    /// How much would bring `disk` to `percent` full, by its last report.
+    fn room_bytes(&self, disk: DiskIndex, percent: u64) -> u64 {
         let entry = self.layout.fleet.disks[disk];
         let fill_percent = self.obstacles.fill_percent.get(&entry.id).copied().unwrap_or(0);
-        entry.capacity_bytes / 100 * REBUILD_FILL_PERCENT.saturating_sub(fill_percent)
+        entry.capacity_bytes / 100 * percent.saturating_sub(fill_percent)
     }
 
     /// Whether `disk` is no fuller than `percent` with its seats and so many `more`.
@@ -430,6 +414,7 @@ impl<'a> Planner<'a> {
     fn hand_over(&mut self, id: PartitionId, from: DiskIndex, to: DiskIndex, reason: Reason) {
         if self.can_start(id, from, to, reason) {
             self.joins[to] += 1;
+            self.is_giving[from] = true;
             let [from, to] = [from, to].map(|disk| self.layout.fleet.disks[disk].id);
             let change = Change::StartMove { partition: id, from, to };
             self.plan.steps.push(Step { reason, change });

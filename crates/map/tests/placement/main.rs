@@ -2,6 +2,7 @@
 //!
 //! `cargo test --release -p cairn-map --test placement -- --nocapture` prints the figures.
 
+mod filling;
 mod triples;
 
 use std::collections::{BTreeMap, BTreeSet};

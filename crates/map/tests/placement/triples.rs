@@ -56,7 +56,7 @@ impl Cluster {
     }
 
     /// The chance that three nodes which are lost at once have all copies of some partition.
-    fn loss_percent(&self) -> f64 {
+    pub(super) fn loss_percent(&self) -> f64 {
         let triples = self.triples();
         let nodes = BTreeSet::from_iter(triples.keys().flatten()).len();
         100.0 * triples.len() as f64 / (nodes * (nodes - 1) * (nodes - 2) / 6) as f64

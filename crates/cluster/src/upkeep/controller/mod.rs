@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::pin::pin;
 
-use cairn_map::placement::{Obstacles, Reason, Step};
+use cairn_map::placement::{Obstacles, Reason};
 use cairn_map::{
     Change, Disk, DiskId, Epoch, Map, PartitionId, Presence, Shortfall, placement, registry,
 };
@@ -49,6 +49,8 @@ struct Controller<'a> {
     reliefs: BTreeMap<PartitionId, (u32, Instant)>,
     /// The least that each disk has held since those tries began.
     least_used_bytes: BTreeMap<DiskId, u64>,
+    /// See [`Obstacles::early_reliefs`].
+    early_reliefs: BTreeMap<PartitionId, u32>,
     /// The disks that are given up, and answered when they were last asked.
     doomed: BTreeSet<DiskId>,
     lost_disks: usize,
@@ -100,6 +102,7 @@ impl<'a> Controller<'a> {
             planned: None,
             reliefs: BTreeMap::new(),
             least_used_bytes: BTreeMap::new(),
+            early_reliefs: BTreeMap::new(),
             doomed: BTreeSet::new(),
             lost_disks: 0,
             unopened_disks: 0,
@@ -233,6 +236,7 @@ impl<'a> Controller<'a> {
             return vec![split];
         }
         let stored_bytes = stored_bytes(map, self.liveness.reports());
+        obstacles.early_reliefs = self.early_reliefs.clone();
         let plan = placement::plan(map, stored_bytes, IDLE_JOINS, &obstacles);
         let planned_at = self.host.node.now();
         self.hold_until = planned_at + (planned_at - now) * REST_AFTER_PLANNING;
@@ -243,9 +247,11 @@ impl<'a> Controller<'a> {
         );
         self.planned.take_if(|_| !early.is_empty());
         for step in &due {
-            if let Step { reason: Reason::Full, change: Change::StartMove { partition, .. } } = step
-            {
-                let (tries, due) = self.reliefs.entry(*partition).or_default();
+            if let Some(partition) = step.moves_for(Reason::Filling) {
+                *self.early_reliefs.entry(partition).or_default() += 1;
+            }
+            if let Some(partition) = step.moves_for(Reason::Full) {
+                let (tries, due) = self.reliefs.entry(partition).or_default();
                 *due = now + upkeep.report_every * (PLAN_PERIODS << *tries);
                 *tries = (*tries + 1).min(MAX_DOUBLINGS);
             }

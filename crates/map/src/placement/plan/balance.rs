@@ -9,11 +9,18 @@ use super::{Planner, Reason, beside};
 use crate::PartitionId;
 use crate::placement::fleet::DiskIndex;
 use crate::placement::layout::Claim;
+use crate::placement::room::PLANNED_FILL_PERCENT;
 use crate::placement::triples::replaced;
 
 impl Planner<'_> {
     /// Takes seats from the fullest disk, until no disk has one that another claims more strongly.
     pub(super) fn balance(&mut self) {
+        // A plan that counted on these would leave the others uneven, and differently each time.
+        for disk in 0..self.gained.len() {
+            if self.room_bytes(disk, PLANNED_FILL_PERCENT) < self.partition_bytes {
+                self.layout.withdraw(disk);
+            }
+        }
         let disks = (0..self.gained.len()).filter(|&disk| self.layout.is_active(disk));
         // Among equals, those go first that took a seat in a rebuild, and can now give it back.
         let stray = |disk| Some(Reverse(self.fitting_seat(disk, self.rival(disk)?.1)?.0));

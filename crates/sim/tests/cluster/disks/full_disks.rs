@@ -318,6 +318,24 @@ fn six_small_disks() -> Layout {
     layout
 }
 
+#[test]
+fn a_disk_that_is_nearly_full_gives_up_seats_before_it_misses_a_write_and_gets_none_back() {
+    let scene = async |world: Rc<World>| {
+        world.fill(15).await?;
+        let stats = || world.machine(FULL).replicas().remove(0).store.stats();
+        fill(&world, FULL, stats().capacity_bytes / 20).await;
+        let has_room = || stats().used_bytes * 100 <= stats().capacity_bytes * 93;
+        assert!(!has_room());
+        until("it has room again", has_room).await?;
+        sleep(ms(10_000)).await;
+        assert_eq!(moves_within(&world, ms(20_000)).await, []);
+        assert!(has_room() && world.map().disks_of(FULL).all(|it| it.partitions.len() > 10));
+        Ok(())
+    };
+    let runs = campaign(4).run(|run| script(run, six_small_disks, scene).map(|it| it.counters));
+    runs.expect_no_violation();
+}
+
 /// `FULL` misses so many large objects of one partition, and the disks outside that are as full.
 async fn miss_what_fits_nowhere(
     world: &Rc<World>,
