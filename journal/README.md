@@ -37,6 +37,7 @@ that passed all its tests could still lose data.
 | [Healthy disks left behind](healthy-disks-left-behind.md) | A streamed put no longer drops a disk merely for being marked behind, which had kept it so. **Later** busy hard disks were [marked behind again](what-safety-costs.md#healthy-disks-that-are-recorded-as-behind), for a reason not yet known. |
 | [Placement](placement.md) | A table that is kept even by apportionment, and not a hash. The worst disk is within 1.4% of its share. |
 | [Sharing node triples](sharing-node-triples.md) | Three of 150 nodes lost at once lose data with a chance of 1%, not 11%. Such a loss is that much larger. |
+| [Moving seats before a disk is full](moving-seats-before-a-disk-is-full.md) | A disk over 93% full gives seats to those that stay within 90%. |
 | [The registry](registry.md) | A digest is chained through the map's changes, and each node keeps one watch open on etcd. |
 | [When the registry forgets](when-the-registry-forgets.md) | The first node to notice a restored registry ends its log. The race that this left was **later** [closed](two-histories.md). |
 | [Histories that have both written](histories-that-both-wrote.md) | Each disk keeps a timeline. One whose partition another history has written to stays closed until an operator chooses. |

@@ -12,8 +12,9 @@ A get shows a value only once two members have it, and the full disk has no room
 
 ## Fix
 
-Nothing ended that state but deletes, even where other disks had ample room. Now a disk that reports no room for what it has missed gives up a seat in which it is behind (`relieve`, in `map/src/placement/plan.rs`).
+Nothing ended that state but deletes, even where other disks had ample room. Now a disk that reports no room for what it has missed gives up a seat in which it is behind (`relieve`, in `map/src/placement/plan/relief.rs`).
 One goes at a time, as its room may be enough for the rest. This is an ordinary move, so it changes no rule of the protocol.
+A disk now also [gives up seats from 93%](../moving-seats-before-a-disk-is-full.md), before it has missed anything.
 
 ## What is left
 

@@ -82,7 +82,8 @@ impl Planner<'_> {
         takers: &[Vec<DiskIndex>],
     ) -> Option<(PartitionId, DiskIndex)> {
         let disk = self.layout.fleet.disks[from];
-        if self.is_giving[from] || !disk.leftover.is_empty() {
+        // One that has missed writes is left to `relieve`, which paces its tries.
+        if self.is_giving[from] || !disk.leftover.is_empty() || !disk.behind.is_empty() {
             return None;
         }
         // Going by this disk's own partitions, so that a huge one is not passed round for ever.
