@@ -29,6 +29,10 @@ The hard case is one partition that fills 94% of a disk by itself, among nine di
 A disk that has already missed writes is left to the older rule, which moves the partitions that it is behind in. When both rules applied to it, it gave away many small seats
 with no pause, and four scenes about the pause between tries saw no further try. Those seats may be room enough to catch up, so that is worth another look.
 
+An old scene, `steady_deletes_leave_a_pause_between_the_tries`, found another fault. A disk that a cancelled move had filled for a moment gave away six seats on the strength of one
+outdated report, and got seats back within a second. Now a disk gives none while it joins a partition, nor for three reporting periods after its partitions have changed.
+In a quiet cluster that is one seat for each plan, so about one every ten reporting periods.
+
 ## What is left
 
 A disk can still fill: if writes outrun the moves, if no disk that may take its seats is under 90%, or if one partition outgrows it. So the known issue stays.

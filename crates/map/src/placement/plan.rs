@@ -24,6 +24,8 @@ pub struct Obstacles {
     pub tried: BTreeSet<PartitionId>,
     /// How full each disk really is.
     pub fill_percent: BTreeMap<DiskId, u64>,
+    /// The disks that have gained or lost a partition so lately that their fill may not show it.
+    pub outdated: BTreeSet<DiskId>,
     /// The disks that are given up and still answer, as one does that has left its path.
     pub doomed: BTreeSet<DiskId>,
     /// How often each partition has been moved off a disk that was nearly full.

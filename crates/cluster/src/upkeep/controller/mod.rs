@@ -3,6 +3,7 @@
 //! It keeps nothing that is not in the map, but for timers, so it may die at any step. And two at
 //! once would only waste work, as each change is checked against the map that it lands on.
 
+mod early_reliefs;
 mod liveness;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use cairn_map::{
 };
 use futures::future::{join, join_all, select};
 
+use self::early_reliefs::EarlyReliefs;
 use self::liveness::Liveness;
 use super::Host;
 use super::operate::stored_bytes;
@@ -49,8 +51,7 @@ struct Controller<'a> {
     reliefs: BTreeMap<PartitionId, (u32, Instant)>,
     /// The least that each disk has held since those tries began.
     least_used_bytes: BTreeMap<DiskId, u64>,
-    /// See [`Obstacles::early_reliefs`].
-    early_reliefs: BTreeMap<PartitionId, u32>,
+    early_reliefs: EarlyReliefs,
     /// The disks that are given up, and answered when they were last asked.
     doomed: BTreeSet<DiskId>,
     lost_disks: usize,
@@ -102,7 +103,7 @@ impl<'a> Controller<'a> {
             planned: None,
             reliefs: BTreeMap::new(),
             least_used_bytes: BTreeMap::new(),
-            early_reliefs: BTreeMap::new(),
+            early_reliefs: EarlyReliefs::default(),
             doomed: BTreeSet::new(),
             lost_disks: 0,
             unopened_disks: 0,
@@ -201,6 +202,7 @@ impl<'a> Controller<'a> {
 
     fn plan(&mut self, map: &Map) -> Vec<Change> {
         let (now, upkeep) = (self.host.node.now(), &self.host.upkeep);
+        self.early_reliefs.watch(map, now);
         let lost_disks = map.disks().filter(|disk| disk.is_lost()).count();
         let unopened = map.disks().filter(|it| !it.is_lost() && it.opened_at == Epoch(0)).count();
         let more_are_lost = lost_disks > std::mem::replace(&mut self.lost_disks, lost_disks);
@@ -236,7 +238,7 @@ impl<'a> Controller<'a> {
             return vec![split];
         }
         let stored_bytes = stored_bytes(map, self.liveness.reports());
-        obstacles.early_reliefs = self.early_reliefs.clone();
+        self.early_reliefs.inform(&mut obstacles, now, upkeep.report_every);
         let plan = placement::plan(map, stored_bytes, IDLE_JOINS, &obstacles);
         let planned_at = self.host.node.now();
         self.hold_until = planned_at + (planned_at - now) * REST_AFTER_PLANNING;
@@ -247,9 +249,7 @@ impl<'a> Controller<'a> {
         );
         self.planned.take_if(|_| !early.is_empty());
         for step in &due {
-            if let Some(partition) = step.moves_for(Reason::Filling) {
-                *self.early_reliefs.entry(partition).or_default() += 1;
-            }
+            self.early_reliefs.note(step);
             if let Some(partition) = step.moves_for(Reason::Full) {
                 let (tries, due) = self.reliefs.entry(partition).or_default();
                 *due = now + upkeep.report_every * (PLAN_PERIODS << *tries);

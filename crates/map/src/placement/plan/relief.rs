@@ -82,8 +82,9 @@ impl Planner<'_> {
         takers: &[Vec<DiskIndex>],
     ) -> Option<(PartitionId, DiskIndex)> {
         let disk = self.layout.fleet.disks[from];
+        let is_changing = self.is_giving[from] || self.joins[from] > 0 || !disk.leftover.is_empty();
         // One that has missed writes is left to `relieve`, which paces its tries.
-        if self.is_giving[from] || !disk.leftover.is_empty() || !disk.behind.is_empty() {
+        if is_changing || self.obstacles.outdated.contains(&disk.id) || !disk.behind.is_empty() {
             return None;
         }
         // Going by this disk's own partitions, so that a huge one is not passed round for ever.
