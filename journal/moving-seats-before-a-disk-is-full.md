@@ -31,7 +31,7 @@ with no pause, and four scenes about the pause between tries saw no further try.
 
 An old scene, `steady_deletes_leave_a_pause_between_the_tries`, found another fault. A disk that a cancelled move had filled for a moment gave away six seats on the strength of one
 outdated report, and got seats back within a second. Now a disk gives none while it joins a partition, nor for three reporting periods after its partitions have changed.
-In a quiet cluster that is one seat for each plan, so about one every ten reporting periods.
+At first the next seat then waited for the next routine plan, ten periods later, and `seats_seldom_move_when_no_disk_has_room_for_what_a_full_one_has_missed` still saw moves after 40 s. The end of the wait now calls for a plan.
 
 ## What is left
 

@@ -27,6 +27,9 @@ Moves are over the least that those events need.
 A cluster that was placed the old way goes from 10.97% to 1.00% in 57,118 moves, which is 29% of its seats. One disk in eight copies at a time, and
 none starts during a rebuild, a drain or a maintenance. The worst disk is 0.7 to 0.8% off its share, before and after.
 
+On real processes, 24 nodes of 4 small disks were founded by 0.1.0, and started with this build under load. The swaps ended within 15 s, and at most 10 moves were seen at once.
+Each disk still had 128 seats, none of 7,044 requests failed, and all 2,511 objects read back (one run).
+
 ## The trade
 
 **A loss is rarer and larger, and the expected loss is the same.** It was about one partition (14 GB of 900 TB). It is now 12 to 16 on average, and was at most 35 in these runs.

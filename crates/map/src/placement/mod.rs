@@ -19,4 +19,4 @@ mod triples;
 
 pub use first::{PARTITIONS_PER_DISK, first, split};
 pub use plan::{Obstacles, Plan, Reason, Step, plan};
-pub use room::{check_removal, room_bytes};
+pub use room::{RELIEF_FILL_PERCENT, check_removal, room_bytes};

@@ -24,7 +24,7 @@ pub struct Obstacles {
     pub tried: BTreeSet<PartitionId>,
     /// How full each disk really is.
     pub fill_percent: BTreeMap<DiskId, u64>,
-    /// The disks that have gained or lost a partition so lately that their fill may not show it.
+    /// The disks that seem nearly full, by a report that may be from before their last move.
     pub outdated: BTreeSet<DiskId>,
     /// The disks that are given up and still answer, as one does that has left its path.
     pub doomed: BTreeSet<DiskId>,

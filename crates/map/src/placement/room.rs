@@ -9,7 +9,7 @@ pub(super) const PLANNED_FILL_PERCENT: u64 = 90;
 
 /// A disk that is fuller than this gives seats to those that stay within the planned fill. The gap
 /// between the two keeps seats from going to and fro.
-pub(super) const RELIEF_FILL_PERCENT: u64 = 93;
+pub const RELIEF_FILL_PERCENT: u64 = 93;
 
 /// A rebuild may go further, as a slow cluster is better than one with two copies.
 pub(super) const REBUILD_FILL_PERCENT: u64 = 95;

@@ -224,6 +224,7 @@ impl<'a> Controller<'a> {
         self.review_reliefs(map);
         let tried = self.reliefs.iter().filter(|(_, (_, due))| now < *due).map(|(&id, _)| id);
         obstacles.tried = tried.collect();
+        self.early_reliefs.inform(&mut obstacles, now, upkeep.report_every);
         let shape = shape(map, &obstacles);
         let still_good =
             self.planned.is_some_and(|(made_for, until)| made_for == shape && now < until);
@@ -238,7 +239,6 @@ impl<'a> Controller<'a> {
             return vec![split];
         }
         let stored_bytes = stored_bytes(map, self.liveness.reports());
-        self.early_reliefs.inform(&mut obstacles, now, upkeep.report_every);
         let plan = placement::plan(map, stored_bytes, IDLE_JOINS, &obstacles);
         let planned_at = self.host.node.now();
         self.hold_until = planned_at + (planned_at - now) * REST_AFTER_PLANNING;
@@ -299,7 +299,7 @@ fn explain(map: &Map, shortfall: &Shortfall) -> String {
 /// epochs change nothing that bears on it.
 fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-    (&obstacles.severed, &obstacles.full, &obstacles.doomed).hash(&mut hasher);
+    (&obstacles.severed, &obstacles.full, &obstacles.doomed, &obstacles.outdated).hash(&mut hasher);
     for disk in map.disks() {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
         (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);
