@@ -4,21 +4,19 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use cairn_cluster::{Diagnosis, Release, key};
-use cairn_map::{AccessKey, Disk, Map, PartitionId, Presence};
+use cairn_map::{Disk, Map, PartitionId, Presence, Public};
 use cairn_store::Stat;
 use futures::{StreamExt, stream};
 
-use super::api::{
-    ALL_BUCKETS, DiskState, DiskStatus, Doubt, KeyStatus, Location, NodeJobs, NodeStatus, Replica,
-    Status,
-};
+use super::api::{DiskState, DiskStatus, Doubt, Location, NodeJobs, NodeStatus, Replica, Status};
+use super::service;
 use crate::daemon::{AdminCall, Daemon, LocalDisk};
 
 pub(super) const NODES_AT_ONCE: usize = 128;
 
 /// Asks the nodes rather than the registry, which may be the very thing that is wrong.
 pub async fn gather(daemon: &Daemon) -> Result<Status> {
-    let Diagnosis { troubles, warnings, releases } = daemon.diagnose().await?;
+    let Diagnosis { troubles, mut warnings, releases } = daemon.diagnose().await?;
     let map = daemon.host()?.node().map();
     let asked: Vec<_> =
         map.nodes().map(|node| node_status(daemon, &map, node, releases.get(&node.id))).collect();
@@ -31,8 +29,14 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     // A drained disk cannot be forgotten until it has handed over.
     let drained = map.disks().filter(|disk| disk.draining && disk.presence == Presence::Up);
     let to_hand_over: usize = drained.map(|disk| disk.leftover.len()).sum();
-    let public = map.buckets().filter(|bucket| bucket.settings.public_read);
+    let buckets_that_are = |kinds: &[Public]| {
+        let found = map.buckets().filter(|it| kinds.contains(&it.settings.public_read));
+        found.map(|it| it.name.clone()).collect()
+    };
+    warnings.extend(service::room_warning(&nodes));
     Ok(Status {
+        outages: service::outages(&map, &nodes),
+        room: service::room(&nodes),
         to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
         level: map.active_level().0,
@@ -46,8 +50,9 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         doubts: doubts(&map),
         nodes,
         buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
-        public_buckets: public.map(|bucket| bucket.name.clone()).collect(),
-        keys: key_statuses(&map),
+        public_buckets: buckets_that_are(&[Public::Unlisted, Public::Listed]),
+        unlisted_buckets: buckets_that_are(&[Public::Unlisted]),
+        keys: super::access::key_statuses(&map),
     })
 }
 
@@ -79,31 +84,16 @@ fn doubts(map: &Map) -> Vec<Doubt> {
     doubts.into_values().collect()
 }
 
-fn key_statuses(map: &Map) -> Vec<KeyStatus> {
-    let status = |key: &AccessKey| KeyStatus {
-        id: key.id.clone(),
-        name: key.name.clone(),
-        creates_buckets: key.creates_buckets,
-        rights: key.all_buckets.map(|right| (ALL_BUCKETS.into(), right)).into_iter().collect(),
-    };
-    let mut keys: BTreeMap<_, _> = map.access_keys().map(|key| (&key.id, status(key))).collect();
-    for bucket in map.buckets() {
-        for (id, &right) in &bucket.grants {
-            if let Some(key) = keys.get_mut(id) {
-                key.rights.insert(bucket.name.clone(), right);
-            }
-        }
-    }
-    keys.into_values().collect()
-}
-
 async fn node_status(
     daemon: &Daemon,
     map: &Map,
     node: &cairn_map::Node,
     release: Option<&Release>,
 ) -> NodeStatus {
-    let answer = daemon.send::<Vec<LocalDisk>>(node, AdminCall::Disks).await;
+    let (answer, console) = tokio::join!(
+        daemon.send::<Vec<LocalDisk>>(node, AdminCall::Disks),
+        daemon.send(node, AdminCall::AdminUrl)
+    );
     let answers = answer.is_ok();
     let mut local = answer.unwrap_or_default();
     let mut disks = Vec::new();
@@ -128,7 +118,17 @@ async fn node_status(
     let cairn_map::Node { name, zone, address, .. } = node.clone();
     let (build, max_level) = release.map(|it| (it.build.clone(), it.level.0)).unzip();
     let maintenance_until = super::maintenance::until(map, node.id);
-    NodeStatus { name, zone, address, answers, maintenance_until, build, max_level, disks }
+    NodeStatus {
+        name,
+        zone,
+        address,
+        console: console.ok(),
+        answers,
+        maintenance_until,
+        build,
+        max_level,
+        disks,
+    }
 }
 
 /// Puts `n9` before `n10`, and `sdz` before `sdaa`.
