@@ -318,6 +318,24 @@ fn six_small_disks() -> Layout {
     layout
 }
 
+#[test]
+fn a_disk_that_is_nearly_full_gives_up_seats_before_it_misses_a_write_and_gets_none_back() {
+    let scene = async |world: Rc<World>| {
+        world.fill(15).await?;
+        let stats = || world.machine(FULL).replicas().remove(0).store.stats();
+        fill(&world, FULL, stats().capacity_bytes / 20).await;
+        let has_room = || stats().used_bytes * 100 <= stats().capacity_bytes * 93;
+        assert!(!has_room());
+        until("it has room again", has_room).await?;
+        sleep(ms(10_000)).await;
+        assert_eq!(moves_within(&world, ms(20_000)).await, []);
+        assert!(has_room() && world.map().disks_of(FULL).all(|it| it.partitions.len() > 10));
+        Ok(())
+    };
+    let runs = campaign(4).run(|run| script(run, six_small_disks, scene).map(|it| it.counters));
+    runs.expect_no_violation();
+}
+
 /// `FULL` misses so many large objects of one partition, and the disks outside that are as full.
 async fn miss_what_fits_nowhere(
     world: &Rc<World>,
@@ -545,6 +563,7 @@ fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(count: usize) {
         assert!(get.is_ok(), "only one node is away, and a get gives {get:?}");
         let delete = stage.client(WRITER).delete(KEY).await;
         assert!(delete.is_ok(), "only one node is away, and a delete gives {delete:?}");
+        unfill(&stage, C).await;
         Ok(())
     });
 }
@@ -555,7 +574,6 @@ fn a_full_disk_gets_its_vote_back_after_a_few_deletes_of_absent_keys() {
 }
 
 #[test]
-#[should_panic(expected = "all say: only one node is away, and a delete gives Err(Unavailable)")]
-fn known_issue_a_full_disk_gets_no_vote_back_after_many_deletes_of_absent_keys() {
+fn a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys() {
     a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150);
 }
