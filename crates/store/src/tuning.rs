@@ -45,9 +45,14 @@ pub const FILLED_PER_SAVED: u64 = 2;
 
 /// How many copies may be written and not yet in the index. More share a flush, and take memory.
 pub const MOVES_IN_FLIGHT: usize = 8;
-/// A reverse index covers at most about so many entries, and this share of the disk. A larger one
-/// spares passes over the index, but takes memory, and its choice of victims goes stale.
-pub const REVERSE_INDEX_ENTRIES: u64 = 128 * 1024;
+/// A reverse index covers at most about so many of an index's `entries`. Each takes a pass over the
+/// index, so with a fixed size the cost of a scrub would grow with the square of the keys.
+pub fn reverse_index_entries(entries: u64) -> u64 {
+    (entries / 64).max(128 * 1024)
+}
+
+/// It also covers at most this share of the disk. A larger one spares passes over the index, but takes
+/// memory, and its choice of victims goes stale.
 pub const REVERSE_INDEX_SHARE: u32 = 8;
 /// Extents of padding are collected once there is this much of them. Later, their entries would
 /// have left the newest runs, and finding them would cost passes over the whole index.
@@ -84,6 +89,9 @@ pub const TIER_RATIO: u64 = 2;
 pub const INDEXED_METADATA_BYTES: usize = 256;
 /// The most entries that one page of a listing goes through, with the store locked.
 pub const PAGE_ENTRIES: usize = 4096;
+/// An earlier opening's summary grows with each write until an observer takes it over, and is
+/// dropped at this size. That is twice what the longest replay adds to it.
+pub const UNCLAIMED_SUMMARY_BYTES: usize = 64 << 20;
 /// A walk lets others in after so many bytes, as the entry of a large object is long.
 pub const SLICE_BYTES: usize = 256 << 10;
 /// For so many slices after a reader came, each is one part in so many of the usual, and is

@@ -2,6 +2,7 @@
 
 pub mod abandoned_puts;
 pub mod answered_writes;
+pub mod batches;
 pub mod conditions;
 pub mod counterexamples;
 pub mod failed_completions;
