@@ -36,6 +36,8 @@ that passed all its tests could still lose data.
 | [Catching up](catching-up.md) | A round lists the latest writes of both sides first, so that its cost follows what was missed. |
 | [Healthy disks left behind](healthy-disks-left-behind.md) | A streamed put no longer drops a disk merely for being marked behind, which had kept it so. **Later** busy hard disks were [marked behind again](what-safety-costs.md#healthy-disks-that-are-recorded-as-behind), for a reason not yet known. |
 | [Placement](placement.md) | A table that is kept even by apportionment, and not a hash. The worst disk is within 1.4% of its share. |
+| [Sharing node triples](sharing-node-triples.md) | Three of 150 nodes lost at once lose data with a chance of 1%, not 11%. Such a loss is that much larger. |
+| [Moving seats before a disk is full](moving-seats-before-a-disk-is-full.md) | A disk over 93% full gives seats to those that stay within 90%. |
 | [The registry](registry.md) | A digest is chained through the map's changes, and each node keeps one watch open on etcd. |
 | [When the registry forgets](when-the-registry-forgets.md) | The first node to notice a restored registry ends its log. The race that this left was **later** [closed](two-histories.md). |
 | [Histories that have both written](histories-that-both-wrote.md) | Each disk keeps a timeline. One whose partition another history has written to stays closed until an operator chooses. |
@@ -115,6 +117,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Many objects and many disks](many-objects-and-many-disks.md) | 50 million objects were served nearly as fast as one million. |
 | [Scaling out](scaling-out.md) | 150 machines served the target rate, and 1,000 nodes ran. A node among 150 had only 43% of its throughput among 6. |
 | [The new elevator on real processes](hard-disks-on-real-processes.md) | It collapsed at first, for want of room. Collection now hurries sooner, and the cache saves gets over a quarter of their seeks. A learnt commit deadline lost. |
+| [A read cache on flash](a-read-cache-on-flash.md) | A ring of checksummed copies with 20 bytes of memory for each, and not `foyer`. Weighing size is nearly all of the gain. |
 | [Large bodies in small extents](bodies-in-small-extents.md) | With a band they hold 142 on full disks, in simulation. |
 | [Small extents on small disks](small-extents-on-small-disks.md) | A watermark made a disk of 8 GiB move 1.0 bytes for each byte put. It now moves 0.4, in simulation. |
 | [An elevator with deadlines](an-elevator-with-deadlines.md) | With those it holds 160 on three seeds, and missed 142 on one, in simulation. |
@@ -165,6 +168,10 @@ Only the first three entries were measured with the present rules for safety, or
 | [A cluster that is never restored](a-power-cut-needs-no-operator.md) | An operator can vouch beforehand, and the cluster then starts with most nodes. etcd's Raft index shows a restored snapshot. |
 | [One copy stays readable](one-copy-stays-readable.md) | A member with no mark answers alone, once the registry confirms it. Disks learn from their peers what is committed, and not from the floor. |
 | [Attacking reads from one copy](attacking-lone-reads.md) | Nodes in reach are heard, one node checks etcd for all, and a setting chooses errors. |
+| [A survivor that crashes](a-survivor-that-crashes.md) | It cannot serve, as a restore looks the same. |
+| [An outage does not lean on etcd](an-outage-does-not-lean-on-etcd.md) | Requests share paced reads, and a late call has its member of etcd probed. |
+| [Seals in a large cluster](seals-in-a-large-cluster.md) | One change for each disk, recorded at times that all nodes share. |
+| [A vote for a full disk](a-vote-for-a-full-disk.md) | After a crash it votes again and stays behind, if neither peer has a mark. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
 | [Three rare seeds](three-rare-seeds.md) | One was the store's fault, one the oracle's and one the checker's. |

@@ -50,6 +50,9 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         doubts: doubts(&map),
         nodes,
         buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
+        grouping_depths: (map.buckets().filter(|bucket| bucket.grouping_depth > 0))
+            .map(|bucket| (bucket.name.clone(), bucket.grouping_depth))
+            .collect(),
         public_buckets: buckets_that_are(&[Public::Unlisted, Public::Listed]),
         unlisted_buckets: buckets_that_are(&[Public::Unlisted]),
         keys: super::access::key_statuses(&map),

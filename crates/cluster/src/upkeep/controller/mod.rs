@@ -3,18 +3,20 @@
 //! It keeps nothing that is not in the map, but for timers, so it may die at any step. And two at
 //! once would only waste work, as each change is checked against the map that it lands on.
 
+mod early_reliefs;
 mod liveness;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::pin::pin;
 
-use cairn_map::placement::{Obstacles, Reason, Step};
+use cairn_map::placement::{Obstacles, Reason};
 use cairn_map::{
     Change, Disk, DiskId, Epoch, Map, PartitionId, Presence, Shortfall, placement, registry,
 };
 use futures::future::{join, join_all, select};
 
+use self::early_reliefs::EarlyReliefs;
 use self::liveness::Liveness;
 use super::Host;
 use super::operate::stored_bytes;
@@ -49,6 +51,7 @@ struct Controller<'a> {
     reliefs: BTreeMap<PartitionId, (u32, Instant)>,
     /// The least that each disk has held since those tries began.
     least_used_bytes: BTreeMap<DiskId, u64>,
+    early_reliefs: EarlyReliefs,
     /// The disks that are given up, and answered when they were last asked.
     doomed: BTreeSet<DiskId>,
     lost_disks: usize,
@@ -100,6 +103,7 @@ impl<'a> Controller<'a> {
             planned: None,
             reliefs: BTreeMap::new(),
             least_used_bytes: BTreeMap::new(),
+            early_reliefs: EarlyReliefs::default(),
             doomed: BTreeSet::new(),
             lost_disks: 0,
             unopened_disks: 0,
@@ -198,6 +202,7 @@ impl<'a> Controller<'a> {
 
     fn plan(&mut self, map: &Map) -> Vec<Change> {
         let (now, upkeep) = (self.host.node.now(), &self.host.upkeep);
+        self.early_reliefs.watch(map, now);
         let lost_disks = map.disks().filter(|disk| disk.is_lost()).count();
         let unopened = map.disks().filter(|it| !it.is_lost() && it.opened_at == Epoch(0)).count();
         let more_are_lost = lost_disks > std::mem::replace(&mut self.lost_disks, lost_disks);
@@ -219,6 +224,7 @@ impl<'a> Controller<'a> {
         self.review_reliefs(map);
         let tried = self.reliefs.iter().filter(|(_, (_, due))| now < *due).map(|(&id, _)| id);
         obstacles.tried = tried.collect();
+        self.early_reliefs.inform(&mut obstacles, now, upkeep.report_every);
         let shape = shape(map, &obstacles);
         let still_good =
             self.planned.is_some_and(|(made_for, until)| made_for == shape && now < until);
@@ -243,9 +249,9 @@ impl<'a> Controller<'a> {
         );
         self.planned.take_if(|_| !early.is_empty());
         for step in &due {
-            if let Step { reason: Reason::Full, change: Change::StartMove { partition, .. } } = step
-            {
-                let (tries, due) = self.reliefs.entry(*partition).or_default();
+            self.early_reliefs.note(step);
+            if let Some(partition) = step.moves_for(Reason::Full) {
+                let (tries, due) = self.reliefs.entry(partition).or_default();
                 *due = now + upkeep.report_every * (PLAN_PERIODS << *tries);
                 *tries = (*tries + 1).min(MAX_DOUBLINGS);
             }
@@ -293,7 +299,7 @@ fn explain(map: &Map, shortfall: &Shortfall) -> String {
 /// epochs change nothing that bears on it.
 fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-    (&obstacles.severed, &obstacles.full, &obstacles.doomed).hash(&mut hasher);
+    (&obstacles.severed, &obstacles.full, &obstacles.doomed, &obstacles.outdated).hash(&mut hasher);
     for disk in map.disks() {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
         (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);
