@@ -17,9 +17,6 @@ const SPARE_DISCOUNT: u64 = 16;
 const MISSES_PER_HALVING: usize = 4;
 /// Each victim is the least valuable of this many.
 const SAMPLE: usize = 16;
-static ASSUMED: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-    std::env::var("QUARTERS").map_or(0, |it| it.parse().expect("a number"))
-});
 const BYTES_PER_COUNTER: u64 = 512;
 
 /// Entries go by a hash of their slot. They carry their key, so a collision is only a miss.
@@ -110,13 +107,7 @@ impl Shard {
     fn worth(&self, slot: u64, bytes: u64, role: Role) -> u64 {
         let uses = u64::from(self.uses(slot));
         let quarter_uses = match role {
-            Role::Home => {
-                if *ASSUMED > 0 {
-                    4 * uses + *ASSUMED
-                } else {
-                    (4 * uses).saturating_sub(2).max(1)
-                }
-            }
+            Role::Home => (4 * uses).saturating_sub(2).max(1),
             Role::Spare => 4 * uses / SPARE_DISCOUNT,
         };
         quarter_uses * 8 * (SEEK_BYTES + bytes) / bytes
