@@ -14,4 +14,5 @@ The oracle looked only at a hit's first and last byte, which lay in other extent
 
 **The checker.** In that run about 30 requests for one name waited together for several seconds. The search tried every subset of two kinds of step: deletes of the null version that had found nothing, and puts of it that no answer had shown.
 It now takes the first kind as soon as it fits, and the second just before the null version is replaced anyway, unless either would end a failed write. That took the search from over 300,000 states to 9,569.
-Both only leave orders out, so neither can make a wrong history pass. Calling an undecided history good was the other way, and would have.
+That was not the end of it: seed 512966643791363, at 42baf35b, had 19 deletes by id waiting together. So a delete of a version that no other step needs is taken at once too, as is a change of tags that no other races. That history now takes 9 ms.
+These only leave orders out, so none can make a wrong history pass. Calling an undecided history good was the other way, and would have.

@@ -152,30 +152,20 @@ impl<'a, R: Rank> Search<'a, R> {
         ready
     }
 
-    /// Takes the reads that fit, the deletes that found nothing, and the failed deletes of versions
-    /// that no answer needs any more.
+    /// Takes the reads that fit, and the writes that no other step can need to precede.
     fn take_harmless_steps(&self, state: &mut State<R>) {
         loop {
             let left = state.due.len() + state.possible.len();
             for (at, step) in self.ready(state, &state.due) {
                 if step.effects.is_empty() && self.fits(&state.stack, step.sight) {
                     state.due.retain(|&it| it != at);
-                } else if let [Effect::Remove(id)] = step.effects[..]
-                    && step.sight == Some(Sight::Missing(id))
-                {
+                } else if self.need_not_wait(state, at) {
                     self.take_unless_it_ends_a_write(state, at);
                 }
             }
             for (at, step) in self.ready(state, &state.possible) {
-                let is_wanted = |version: Version<R>| {
-                    let left = state.due.iter().chain(&state.possible);
-                    left.filter_map(|&at| self.plan.steps[at].sight).any(|it| match it {
-                        Sight::NoObject => version.content == Content::Marker,
-                        _ => it.shown().is_some_and(|it| it.0 == version),
-                    })
-                };
-                if let [effect @ Effect::Remove(id @ Id::Own(_))] = step.effects[..]
-                    && state.stack.get(id).is_some_and(|it| !is_wanted(it.0))
+                if let [effect @ Effect::Remove(id)] = step.effects[..]
+                    && self.is_spent(state, id, at)
                     && let Some(next) = self.after(state, at, effect, 0)
                 {
                     *state = next;
@@ -185,6 +175,38 @@ impl<'a, R: Rank> Search<'a, R> {
                 return;
             }
         }
+    }
+
+    /// Whether step `at` is a delete that found nothing or whose version is spent, or a change of tags
+    /// that no other races.
+    fn need_not_wait(&self, state: &State<R>, at: usize) -> bool {
+        let step = &self.plan.steps[at];
+        match step.effects[..] {
+            [Effect::Remove(id)] => {
+                step.sight == Some(Sight::Missing(id)) || self.is_spent(state, id, at)
+            }
+            [Effect::Tag(version, _)] => !self.others(state, at).any(|other| {
+                other.start <= step.end
+                    && matches!(other.effects[..], [Effect::Tag(it, _)] if it == version)
+            }),
+            _ => false,
+        }
+    }
+
+    fn others(&self, state: &State<R>, own: usize) -> impl Iterator<Item = &'a Step<R>> {
+        let left = state.due.iter().chain(&state.possible);
+        left.filter(move |&&at| at != own).map(|&at| &self.plan.steps[at])
+    }
+
+    /// Whether the version with this id of its own exists, and no step but `own` has any use for it.
+    fn is_spent(&self, state: &State<R>, id: Id<R>, own: usize) -> bool {
+        let Some((version, _)) = state.stack.get(id).filter(|_| id != Id::Null) else {
+            return false;
+        };
+        !self.others(state, own).filter_map(|it| it.sight).any(|it| match it {
+            Sight::NoObject => version.content == Content::Marker,
+            _ => it.shown().is_some_and(|it| it.0 == version),
+        })
     }
 
     fn take_unless_it_ends_a_write(&self, state: &mut State<R>, at: usize) {

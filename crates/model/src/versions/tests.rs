@@ -311,3 +311,15 @@ fn long_histories_pass_and_a_version_that_the_last_listing_lacks_is_named() {
         assert_eq!(named, Err(vec![lost.id]), "seed {seed}");
     }
 }
+
+#[test]
+fn many_requests_that_wait_together_are_judged_without_trying_every_order() {
+    let puts = (1..=60).map(|nth| at(2 * nth, put(v(nth))));
+    let waiting = (1..=30).flat_map(|nth| {
+        [remove(v(nth)), tag(v(30 + nth), nth), Action::Remove(Id::Null, Some(Missing(Id::Null)))]
+    });
+    let past = puts.chain(waiting.map(|action| (200, Done(300), action)));
+    let check = |last| history(Mode::Enabled, past.clone().chain([at(1000, last)])).check();
+    check(get(v(60))).unwrap();
+    assert!(check(get(v(59))).unwrap_err().to_string().starts_with("not linearizable"));
+}
