@@ -173,7 +173,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [A vote for a full disk](a-vote-for-a-full-disk.md) | After a crash it votes again and stays behind, if neither peer has a mark. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
-| [Three rare seeds](three-rare-seeds.md) | One was the store's fault, one the oracle's and one the checker's. |
+| [Rare seeds](three-rare-seeds.md) | One was the store's fault, and the others those of its checkers. |
 | [Setting up, and the console](setting-up-and-the-console.md) | `--set` edits files in place, certificates follow their files, and the node decides what is red. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
 | [Attacking cold starts and upgrades](attacking-cold-starts-and-upgrades.md) | No answer was wrong. A node that missed the end of `--never-restored` still read by it, and is now fenced. |

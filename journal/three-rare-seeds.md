@@ -1,4 +1,4 @@
-# Three rare seeds, and what they cost
+# Rare seeds, and what they cost
 
 CI draws 96,000 `store` seeds and 43,520 `cluster` seeds afresh, so a fault that one seed in 136,000 meets fails half of its runs. One did, and held back small extents, versioning and lone reads together.
 Fixing CI's seeds would have hidden the fault, and was not done.
@@ -8,8 +8,11 @@ Fixing CI's seeds would have hidden the fault, and was not done.
 | `store` 555553337731835 | A put got a needless `Full` | The store's | [Copies wait for their records on every disk](attacking-small-extents.md) |
 | `store` 410474741836940 | A key gave `Unknown`, with no excuse | The oracle's | It counts every extent that a hit runs over |
 | `cluster` 506062479128434, at 46b4e6e8 | A history of versions was too tangled to check | The checker's | It passes over orders that cannot matter |
+| `cluster` 523194906605798, at 2dacc4fa | A settled key was not served from one copy | The oracle's | Its two periods begin when the storm's last stall has ended |
 
-**The oracle.** The elevator joins neighbouring writes, so one request can now run through three tiny extents. Such a write was misdirected over a whole extent of the index, and so over both copies of each leaf in it.
+**The stall.** The storm stalls tasks for up to 2 s. It begins no stall once it is over, but one under way went on through both periods of 300 ms, so that disk settled nothing. A node that is stopped for all of that time was never promised to have settled its keys.
+
+**The store's oracle.** The elevator joins neighbouring writes, so one request can now run through three tiny extents. Such a write was misdirected over a whole extent of the index, and so over both copies of each leaf in it.
 The oracle looked only at a hit's first and last byte, which lay in other extents. The rule for what excuses a lost index is the same as before.
 
 **The checker.** In that run about 30 requests for one name waited together for several seconds. The search tried every subset of two kinds of step: deletes of the null version that had found nothing, and puts of it that no answer had shown.

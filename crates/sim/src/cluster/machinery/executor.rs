@@ -438,6 +438,14 @@ pub fn set_scheduling(scheduling: Scheduling) {
     with(|executor| executor.scheduling = scheduling);
 }
 
+/// How long it is until the last of the stalls that have begun is over.
+pub fn stall_left() -> Duration {
+    with(|executor| {
+        let last = executor.timers.iter().rfind(|(_, alarm)| matches!(alarm, Alarm::Stalled(_)));
+        last.map_or(Duration::ZERO, |((until, _), _)| until.saturating_sub(executor.now))
+    })
+}
+
 /// The name of the process whose task is running.
 pub(super) fn current_name() -> String {
     with(|executor| executor.current.map(|process| executor.processes[process.0].name.clone()))

@@ -25,7 +25,9 @@ type Openings = Vec<(DiskId, Epoch)>;
 /// node reach two others. The history checks the answers.
 pub async fn demand_settled_keys(world: &Rc<World>) -> Result<(), Violation> {
     tracing::info!("FINALE: one copy of each settled key must be enough");
-    let (wait, mut nodes) = (world.layout.upkeep.seal_every * 2, Vec::new());
+    // A stall of the task that settles keys may outlast the storm, and several of these short periods.
+    let (wait, mut nodes) =
+        (executor::stall_left() + world.layout.upkeep.seal_every * 2, Vec::new());
     let outcome = demand_after(world, wait, &mut nodes).await;
     if outcome.is_ok() || !has_slow_passes(world) {
         return outcome;
