@@ -172,6 +172,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A lost disk whose reads all fail is waited for without end](failing-lost-disk-is-waited-for.md) | fixed |
 | [A rack that has lost most of its nodes leaves partitions at two copies](most-of-a-rack.md) | fixed |
 | [On well-filled disks, moves wait for each other for ever](moves-wait-for-each-other.md) | fixed |
+| [The members wait for ever for a lost disk that was overwritten before it had handed over](a-lost-disk-is-overwritten-while-it-hands-over.md) | fixed |
 | [One id on two drives of a node stops the roll call](one-id-on-two-drives.md) | fixed |
 | [Overloaded with objects of about 1 MiB, a node serves almost nothing, and blames its replicas](overload-with-large-objects.md) | fixed |
 | [A node with no disks aborts when given one, and three bad settings pass](settings-that-crash-a-node.md) | fixed |

@@ -1,11 +1,12 @@
 //! Disks that no longer open, and so cannot hand over what they have.
 
 use cairn_cluster::Operation;
-use cairn_disk::Faults;
+use cairn_disk::{Faults, Image};
 use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, ms, until_nothing};
+use cairn_sim::cluster::{Crash, Layout, ms, until_nothing};
 
+use crate::losses::remains::rot_a_leaf_at_a;
 use crate::stage::*;
 
 const NAME: &str = "a key that occurs once";
@@ -104,5 +105,28 @@ fn a_lost_disk_that_holds_up_the_members_and_cannot_be_read_is_named() {
             .await?;
         drive.disk().set_faults(Faults::default());
         Ok(())
+    });
+}
+
+#[test]
+fn the_members_do_not_wait_for_a_lost_disk_that_is_overwritten_while_it_hands_over() {
+    let with_small_leaves = |layout: &mut Layout| {
+        (layout.store.leaf_bytes, layout.store.memtable_bytes) = (256, 500);
+    };
+    holds_with(with_small_leaves, async |stage| {
+        for nth in 0..40 {
+            stage.client(WRITER).put(&format!("b{nth:02}{NAME}"), 10).await.expect("all are well");
+        }
+        stage.machine(A).stop().await;
+        rot_a_leaf_at_a(&stage, NAME);
+        let calls = stage.hold(A, [B, C], "LookUp");
+        let _unfinished = ["Stat", "Attest", "Verify"].map(|it| stage.hold(A, [B, C], it));
+        stage.machine(A).start();
+        stage.until_caught(&calls, 1).await?;
+        [B, C].into_iter().for_each(|node| stage.restart(node));
+        let drive = stage.machine(A).drives().remove(0);
+        drive.disk().swap_medium(Image::default());
+        drive.disk().flip_bit(0);
+        until_nothing(async || Some(stage.client(READER).get(KEY).await.err()?.to_string())).await
     });
 }
