@@ -11,6 +11,8 @@ use crate::VersionId;
 
 /// The longest key that a client may use.
 pub const MAX_KEY_BYTES: usize = 1024;
+/// The end of the year 9999, in milliseconds since 1970. HTTP has no later date.
+pub const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
 /// Which bytes of an object to read.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use cairn_map::{Level, Rule};
+use bytes::Bytes;
+use cairn_map::{Day, Level, Rule, TagSet};
 use cairn_store::LatencyLimits;
 
 const MIB: u64 = 1 << 20;
@@ -59,8 +60,16 @@ pub struct Config {
     pub lease: Duration,
     /// How often a disk is searched for abandoned uploads and the keys of deleted buckets.
     pub sweep_every: Duration,
-    /// The age at which a multipart upload counts as abandoned.
+    /// The age at which a multipart upload counts as abandoned, unless a lifecycle rule gives one.
     pub upload_lifetime: Duration,
+    /// How long the days of lifecycle rules are.
+    ///
+    /// A shorter one is off by default, as everything then expires early. It lets a test see a month
+    /// pass in seconds, and gains nothing else. See `journal/expiring-objects.md`.
+    pub lifecycle_day: Day,
+    /// Finds the tags in an object's metadata, or in what was [kept apart](crate::Description). Only the
+    /// frontend knows how they are encoded. With `None`, no lifecycle rule that names a tag applies.
+    pub decode_tags: fn(&[u8], Option<Bytes>) -> Option<TagSet>,
     /// The highest feature level that this node admits to knowing.
     ///
     /// A lower one than the build's is off by default, and gains no speed. Set it to rehearse an
@@ -89,6 +98,8 @@ impl Default for Config {
             lease: Duration::from_secs(60),
             sweep_every: Duration::from_secs(600),
             upload_lifetime: Duration::from_secs(7 * 24 * 3600),
+            lifecycle_day: Day::REAL,
+            decode_tags: |_, _| None,
             max_level: Level::LATEST,
             omit: None,
         }

@@ -53,6 +53,9 @@ events! {
     HandOver "handed_over" "Writes that a former member gave to a member which lacked them",
     LoneRead "lone_reads" "Reads and rounds of listings that one replica answered without a quorum",
     Expiry "expired_uploads" "Abandoned multipart uploads removed",
+    ExpiredObject "expired_objects" "Current objects that lifecycle rules have deleted",
+    ExpiredVersion "expired_versions" "Old versions and markers that lifecycle rules have deleted",
+    WithdrawnExpiry "withdrawn_expiries" "Interrupted expiries dropped as their rules had changed",
 }
 
 #[derive(Debug, Default)]

@@ -72,6 +72,7 @@ pub(crate) enum Blocker {
     Rebuild,
     Majority,
     StateDir,
+    ExpiryRate,
 }
 
 impl Blocker {
@@ -85,6 +86,7 @@ impl Blocker {
             Self::CopyMemory => "memory for copies".into(),
             Self::CpuThrottle => "the CPU throttle, which yields to clients".into(),
             Self::ScrubRate => "the limit on the scrub's rate".into(),
+            Self::ExpiryRate => "the pause between batches of expiries".into(),
             Self::Index => "a pass over the disk's index".into(),
             Self::Source(disk) => format!("copies from {}", place(disk)),
             Self::Absent(disk) => format!("{}, which does not answer", place(disk)),

@@ -72,6 +72,8 @@ pub enum Privilege {
     Tags(BucketId),
     /// A bucket's mode of versioning, likewise.
     Versioning(BucketId),
+    /// A bucket's lifecycle rules. To replace them is to withdraw the old ones.
+    Lifecycle(BucketId),
 }
 
 impl Privilege {
@@ -82,6 +84,7 @@ impl Privilege {
             | Self::PublicRead(id)
             | Self::Cors(id)
             | Self::Tags(id)
+            | Self::Lifecycle(id)
             | Self::Versioning(id) => Some(id),
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,
         }

@@ -133,6 +133,7 @@ impl Privilege {
             | Self::Creation(_)
             | Self::PublicRead(_)
             | Self::Cors(_)
+            | Self::Lifecycle(_)
             | Self::Recovered(_) => Level::FIRST,
             Self::Tags(_) => Level::BUCKET_TAGS,
             Self::Versioning(_) => Level::FIRST,

@@ -141,11 +141,35 @@ pub enum Rule {
     VersioningInCatalogs,
     /// One member does not answer alone if a node in reach has seen more than the registry has.
     LoneReadsHearTheNodes,
+    /// Lifecycle rules judge ages by the lower median of several clocks.
+    ExpiryByClusterTime,
+    /// They wait for a day if that has leapt ahead.
+    ExpiryWaitsOutLeaps,
+    /// A version expires only if a quorum has it just as the disk that judged it did.
+    ExpiryIsConditional,
+    /// A noncurrent version expires only while the version exists that its age counts from.
+    OnlyNoncurrentExpire,
+    /// The newer versions that a rule keeps are counted again under the claim.
+    ExpiryCountsNewerVersions,
+    /// A current marker expires only if, under the claim, no other version is left.
+    OnlyLoneMarkersExpire,
+    /// Its tombstone is sent only once those of the versions beneath it are committed.
+    MarkersExpireLast,
+    /// Whoever finishes the claim of an expiry deletes each of its versions.
+    EveryRemovalIsFinished,
+    /// Nothing expires in a partition that is in doubt.
+    NoExpiryInDoubt,
+    /// An expiry is proposed only if its rules still stand in the epoch of its ballot.
+    ExpiryChecksItsRules,
+    /// A change of lifecycle rules is answered only when a quorum of every partition has it.
+    LifecycleBarrier,
+    /// An interrupted expiry is not finished once its rules have been replaced.
+    WithdrawnExpiriesAreDropped,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 66] = [
+    pub const ALL: [Self; 78] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -212,5 +236,17 @@ impl Rule {
         Self::NullIsNotLifted,
         Self::VersioningInCatalogs,
         Self::LoneReadsHearTheNodes,
+        Self::ExpiryByClusterTime,
+        Self::ExpiryWaitsOutLeaps,
+        Self::ExpiryIsConditional,
+        Self::OnlyNoncurrentExpire,
+        Self::ExpiryCountsNewerVersions,
+        Self::OnlyLoneMarkersExpire,
+        Self::MarkersExpireLast,
+        Self::EveryRemovalIsFinished,
+        Self::NoExpiryInDoubt,
+        Self::ExpiryChecksItsRules,
+        Self::LifecycleBarrier,
+        Self::WithdrawnExpiriesAreDropped,
     ];
 }

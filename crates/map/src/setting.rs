@@ -9,7 +9,7 @@ use std::mem::replace;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Privilege, Versioning};
+use crate::{BucketId, Lifecycle, Privilege, Versioning};
 
 /// One setting, with a value.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub enum Setting {
     Tags(Bytes),
     /// See [`Settings::versioning`].
     Versioning(Versioning),
+    /// See [`Settings::lifecycle`].
+    Lifecycle(Lifecycle),
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
@@ -38,7 +40,7 @@ impl Setting {
     /// Its rule.
     pub fn after_restore(&self) -> AfterRestore {
         match self {
-            Self::PublicRead(_) | Self::Cors(_) => AfterRestore::Off,
+            Self::PublicRead(_) | Self::Cors(_) | Self::Lifecycle(_) => AfterRestore::Off,
             Self::Tags(_) | Self::Versioning(_) => AfterRestore::Kept,
         }
     }
@@ -50,6 +52,7 @@ impl Setting {
             Self::Cors(_) => Privilege::Cors(bucket),
             Self::Tags(_) => Privilege::Tags(bucket),
             Self::Versioning(_) => Privilege::Versioning(bucket),
+            Self::Lifecycle(_) => Privilege::Lifecycle(bucket),
         }
     }
 
@@ -63,6 +66,7 @@ impl Setting {
         match self {
             Self::PublicRead(_) | Self::Versioning(_) => 0,
             Self::Cors(bytes) | Self::Tags(bytes) => bytes.len(),
+            Self::Lifecycle(rules) => rules.size_bytes(),
         }
     }
 }
@@ -81,17 +85,20 @@ pub struct Settings {
     pub tags: Bytes,
     /// Whether it keeps versions.
     pub versioning: Versioning,
+    /// What is to expire, and when.
+    pub lifecycle: Lifecycle,
 }
 
 impl Settings {
     /// Each setting, whether it is on or off.
     pub fn all(&self) -> impl Iterator<Item = Setting> + use<> {
-        let Self { public_read, cors, tags, versioning } = self.clone();
+        let Self { public_read, cors, tags, versioning, lifecycle } = self.clone();
         [
             Setting::PublicRead(public_read),
             Setting::Cors(cors),
             Setting::Tags(tags),
             Setting::Versioning(versioning),
+            Setting::Lifecycle(lifecycle),
         ]
         .into_iter()
     }
@@ -103,6 +110,7 @@ impl Settings {
             Setting::Cors(it) => Setting::Cors(replace(&mut self.cors, it)),
             Setting::Tags(it) => Setting::Tags(replace(&mut self.tags, it)),
             Setting::Versioning(it) => Setting::Versioning(replace(&mut self.versioning, it)),
+            Setting::Lifecycle(it) => Setting::Lifecycle(replace(&mut self.lifecycle, it)),
         }
     }
 
@@ -132,6 +140,8 @@ mod tests {
             any::<bool>().prop_map(Setting::PublicRead),
             value().prop_map(Setting::Cors),
             value().prop_map(Setting::Tags),
+            (0..3_usize)
+                .prop_map(|it| Setting::Lifecycle(Lifecycle(vec![Default::default(); it].into()))),
             prop::sample::select(&[Versioning::Enabled, Versioning::Suspended][..])
                 .prop_map(Setting::Versioning),
         ]

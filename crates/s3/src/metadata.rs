@@ -2,7 +2,7 @@
 //!
 //! A record is one byte that names its format, then a `postcard` struct. An empty record means
 //! the default, so an object that has no headers and no checksum pays nothing. An [`Annex`] may
-//! follow, which a plain get decodes only to count its tags.
+//! follow, which a plain get decodes only for its tags.
 
 use std::borrow::Cow;
 
@@ -51,11 +51,11 @@ pub struct ObjectRecord {
 }
 
 impl ObjectRecord {
-    /// Reads stored bytes, and counts the object's tags if it has any that are known to be current.
-    pub fn decode_with_tag_count(bytes: &[u8]) -> S3Result<(Self, Option<usize>)> {
+    /// Reads stored bytes, and the object's tags if it has any that are known to be current.
+    pub fn decode_with_tags(bytes: &[u8]) -> S3Result<(Self, Option<Tags>)> {
         let (record, rest) = split(bytes)?;
         let annex = rest.strip_suffix(&[TAGS_ARE_CURRENT]).map(postcard::from_bytes::<Annex>);
-        Ok((record, annex.and_then(Result::ok).map(|annex| annex.tags.count())))
+        Ok((record, annex.and_then(Result::ok).map(|annex| annex.tags)))
     }
 }
 
@@ -253,7 +253,9 @@ mod tests {
             let annex = Annex { tags: Tags::in_headers(&headers).unwrap(), layout };
             let stored = ObjectRecord::default().encode_with_annex(&annex);
             let earlier = postcard::to_extend(&(ObjectRecord::default(), &annex), vec![FORMAT]);
-            let count = |bytes: &[u8]| ObjectRecord::decode_with_tag_count(bytes).unwrap().1;
+            let count = |bytes: &[u8]| {
+                ObjectRecord::decode_with_tags(bytes).unwrap().1.map(|it| it.count())
+            };
             assert_eq!((count(&stored), count(&earlier.unwrap())), (Some(2), None));
             assert_eq!(ObjectRecord::decode_with_annex(&stored).unwrap().1, annex);
         }

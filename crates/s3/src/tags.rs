@@ -86,6 +86,11 @@ impl Tags {
         self.0.len()
     }
 
+    /// For a lifecycle rule.
+    pub fn into_map(self) -> cairn_map::TagSet {
+        self.0
+    }
+
     /// For an answer in XML.
     pub fn into_set(self) -> Vec<Tag> {
         self.0.into_iter().map(|(key, value)| Tag { key: Some(key), value: Some(value) }).collect()

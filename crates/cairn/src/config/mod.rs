@@ -114,6 +114,9 @@ pub struct Cluster {
     pub scrub_every: Option<Duration>,
     #[serde(deserialize_with = "some_duration")]
     pub upload_lifetime: Option<Duration>,
+    /// A short one is off by default: see [`cairn_cluster::Config::lifecycle_day`].
+    #[serde(deserialize_with = "some_duration")]
+    pub lifecycle_day: Option<Duration>,
     /// Off by default: see [`Upkeep::scrub_bytes_per_second`].
     #[serde(deserialize_with = "some_capacity")]
     pub scrub_rate: Option<ByteSize>,
@@ -225,7 +228,10 @@ impl Config {
         set(&mut config.lone_reads, self.cluster.lone_reads);
         set(&mut config.upload_lifetime, self.cluster.upload_lifetime);
         set(&mut config.max_level, self.cluster.max_level);
-        config.sweep_every = config.sweep_every.min(config.upload_lifetime);
+        set(&mut config.lifecycle_day.0, self.cluster.lifecycle_day);
+        config.decode_tags = cairn_s3::decode_tags;
+        config.sweep_every =
+            config.sweep_every.min(config.upload_lifetime).min(config.lifecycle_day.0);
         config
     }
 
@@ -366,6 +372,7 @@ impl Cluster {
             ("seal_every", self.seal_every),
             ("scrub_every", self.scrub_every),
             ("upload_lifetime", self.upload_lifetime),
+            ("lifecycle_day", self.lifecycle_day),
         ];
         let sensible = Duration::from_secs(1)..Duration::from_secs(100 * 365 * 24 * 3600);
         for (name, time) in times {

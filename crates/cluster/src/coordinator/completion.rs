@@ -76,7 +76,7 @@ impl Coordinator {
         };
         Box::pin(self.require_room_for_claim(&key, EntryFor::Ending, freed_bytes)).await?;
         let ends = Some(Ending { upload: id, replaces: None });
-        let claim = Claim { write: None, ends, body: Source::Nothing, size_bytes: 0 };
+        let claim = Claim { ends, ..Claim::NOTHING };
         proposer.propose(claim).await?;
         // It has ended, but nobody can say whether it had been completed.
         disputed.map_or(Ok(()), |_| Err(Error::Unavailable))
@@ -139,7 +139,7 @@ impl Coordinator {
             });
             let body = Source::Parts(upload.clone(), versions);
             let ends = Some(Ending { upload: id, replaces: Some(replaces) });
-            match proposer.propose(Claim { write, ends, body, size_bytes }).await {
+            match proposer.propose(Claim { write, ends, body, size_bytes, expiry: None }).await {
                 // A part has been sent again, perhaps with the same bytes.
                 Err(Error::Conflict) => proposer.prepare_again().await?,
                 written => {

@@ -77,7 +77,12 @@ impl Node {
         ClusterTime::of(&readings).ok_or(Error::Unavailable)
     }
 
-    /// The later of those, or this node's own clock if it is alone.
+    /// See [`Config::lifecycle_day`](crate::Config::lifecycle_day).
+    pub fn lifecycle_day(&self) -> cairn_map::Day {
+        self.config.lifecycle_day
+    }
+
+    /// The later bound of the cluster's time, or this node's own clock if it is alone.
     pub(crate) async fn time_of_day_ms(self: &Arc<Self>) -> u64 {
         self.cluster_time().await.map_or_else(|_| self.env.runtime.wall_ms(), |it| it.latest_ms)
     }

@@ -59,6 +59,7 @@ impl Map {
             Privilege::Creation(ref id) => self.grant(id, Grant::Creation(false)),
             Privilege::PublicRead(_)
             | Privilege::Cors(_)
+            | Privilege::Lifecycle(_)
             | Privilege::Tags(_)
             | Privilege::Versioning(_) => self
                 .setting_under(privilege)

@@ -43,6 +43,10 @@ impl Map {
         }
         let old = self.bucket_mut(id)?.settings.replace(new.clone());
         let (privilege, off) = (new.privilege(id), new.off());
+        // All the answers of one quorum are given under the same rules, as in one mode.
+        if matches!(new, Setting::Lifecycle(_)) && old != *new {
+            self.fenced_at = self.epoch;
+        }
         match new.after_restore() {
             AfterRestore::Off if *new != off && (old == off || old == *new) => {}
             AfterRestore::Off => self.count_withdrawal(privilege),

@@ -230,6 +230,19 @@ pub static OPERATIONS: &[Operation] = {
             ..on(Bucket, "PUT", "PutBucketTagging", OWNER)
         },
         Operation { selectors: &["tagging"], ..on(Bucket, "DELETE", "DeleteBucketTagging", OWNER) },
+        Operation {
+            selectors: &["lifecycle"],
+            ..on(Bucket, "GET", "GetBucketLifecycleConfiguration", OWNER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["lifecycle"],
+            ..on(Bucket, "PUT", "PutBucketLifecycleConfiguration", OWNER)
+        },
+        Operation {
+            selectors: &["lifecycle"],
+            ..on(Bucket, "DELETE", "DeleteBucketLifecycle", OWNER)
+        },
         SETTING,
         Operation { name: "PutBucketSetting", method: "PUT", input: Input::Xml, ..SETTING },
         Operation { name: "DeleteBucketSetting", method: "DELETE", ..SETTING },

@@ -44,7 +44,6 @@ static SUBRESOURCES: &[Subresource] = {
         setting("encryption", "*BucketEncryption", Missing("ServerSideEncryptionConfigurationNotFoundError")),
         setting("intelligent-tiering", "*BucketIntelligentTieringConfiguration", List("ListBucketIntelligentTieringConfigurationsOutput")),
         setting("inventory", "*BucketInventoryConfiguration", List("ListInventoryConfigurationsResult")),
-        setting("lifecycle", "*BucketLifecycleConfiguration", Missing("NoSuchLifecycleConfiguration")),
         setting("logging", "*BucketLogging", Default("BucketLoggingStatus", None)),
         setting("metrics", "*BucketMetricsConfiguration", List("ListMetricsConfigurationsResult")),
         setting("notification", "*BucketNotificationConfiguration", Default("NotificationConfiguration", None)),

@@ -13,20 +13,31 @@ type Container = (&'static str, &'static [&'static str]);
 
 /// The roots and the lists. `s3s` skips all else in them, and so would leave a part that is
 /// misspelled out of its object.
-const CONTAINERS: [Container; 9] = [
+const CONTAINERS: [Container; 10] = [
     ("AccessControlList", &["Grant"]),
     ("AccessControlPolicy", &["AccessControlList", "Owner"]),
     ("CORSConfiguration", &["CORSRule"]),
     ("CompleteMultipartUpload", &["Part"]),
     ("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint"]),
     ("Delete", &["Object", "Quiet"]),
+    ("LifecycleConfiguration", &["Rule"]),
     ("TagSet", &["Tag"]),
     ("Tagging", &["TagSet"]),
     ("VersioningConfiguration", &["MfaDelete", "Status"]),
 ];
 
 /// `s3s` reads only their leading digits, and so would take `5e3` for 5.
-const NUMBERS: [&str; 3] = ["MaxAgeSeconds", "PartNumber", "Size"];
+const NUMBERS: [&str; 9] = [
+    "Days",
+    "DaysAfterInitiation",
+    "MaxAgeSeconds",
+    "NewerNoncurrentVersions",
+    "NoncurrentDays",
+    "ObjectSizeGreaterThan",
+    "ObjectSizeLessThan",
+    "PartNumber",
+    "Size",
+];
 
 /// Amazon's SDKs have given a list of parts either name, and `s3s` knows only one. A tag may end
 /// with a space, so the new name takes the old one's room.

@@ -14,6 +14,7 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use super::precondition::Precondition;
 use super::uploads::{Upload, part_number};
 use super::versioning::id_of_written;
+use super::write::Stored;
 use super::{Answer, Operations, permit};
 use crate::checksum::{self, Algorithm, Checksum, Scheme, checksum_fields};
 use crate::error::{OrS3Error, from_cluster};
@@ -57,7 +58,7 @@ impl Operations {
         let precondition = Precondition::in_headers(&request.headers)?;
         let assembled =
             self.assemble(permit(&request.extensions), &upload, &manifest, &precondition);
-        let (info, checksum) = match assembled.await {
+        let Stored { info, checksum, tags } = match assembled.await {
             Err(error) if may_have_ended(&error) => {
                 // If it has ended, that is the reason to give, and not the part that went with it.
                 let error = upload.record().await.err().unwrap_or(error);
@@ -66,7 +67,9 @@ impl Operations {
             }
             outcome => outcome?,
         };
+        let expiration = self.expiration(&upload.bucket, upload.key, &info, || tags);
         let mut output = CompleteMultipartUploadOutput {
+            expiration,
             location: request.extensions.get().map(|bucket: &BucketUrl| bucket.of(&input.key)),
             bucket: Some(input.bucket),
             key: Some(input.key),
@@ -87,7 +90,7 @@ impl Operations {
         upload: &Upload<'_>,
         manifest: &Manifest,
         precondition: &Precondition,
-    ) -> S3Result<(ObjectInfo, Option<Checksum>)> {
+    ) -> S3Result<Stored> {
         let (begun, Annex { tags, .. }) = upload.record().await?;
         let scheme = manifest.scheme(begun.scheme)?;
         let (mut checksum, mut checksums) = (None, Vec::new());
@@ -124,7 +127,8 @@ impl Operations {
                 }
             }
         };
-        Ok((sender.scope(complete).await.or_s3_error()?, record.checksum))
+        let info = sender.scope(complete).await.or_s3_error()?;
+        Ok(Stored { info, checksum: record.checksum, tags: Some(tags) })
     }
 
     /// A client that lost the answer asks again, and must not be told that its upload is gone.
@@ -133,7 +137,7 @@ impl Operations {
         upload: &Upload<'_>,
         manifest: &Manifest,
         has_ended: bool,
-    ) -> S3Result<Option<(ObjectInfo, Option<Checksum>)>> {
+    ) -> S3Result<Option<Stored>> {
         let current = self.assembled_as(upload, manifest, None).await?;
         if current.is_some() || !has_ended || !self.versioning_now(&upload.bucket).has_versions() {
             return Ok(current);
@@ -159,7 +163,7 @@ impl Operations {
         upload: &Upload<'_>,
         manifest: &Manifest,
         version_id: Option<VersionId>,
-    ) -> S3Result<Option<(ObjectInfo, Option<Checksum>)>> {
+    ) -> S3Result<Option<Stored>> {
         let address = Address { name: upload.key, version_id };
         let object =
             match self.coordinator.get(&upload.bucket, address, ByteRange::Nothing.into()).await {
@@ -173,7 +177,11 @@ impl Operations {
         let has_checksums = annex.layout.has_checksums();
         let is_it = manifest.describes(&object.info, record.checksum.as_ref(), annex.layout)
             && manifest.is_known_as(fingerprint, upload.id, has_checksums)?;
-        Ok(is_it.then_some((object.info, record.checksum)))
+        Ok(is_it.then_some(Stored {
+            info: object.info,
+            checksum: record.checksum,
+            tags: Some(annex.tags),
+        }))
     }
 }
 

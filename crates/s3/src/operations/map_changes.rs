@@ -119,7 +119,7 @@ impl Operations {
         if !has_room(&node.map(), key, added_bytes) {
             return refuse(s3_error!(
                 TooManyBuckets,
-                "this key's buckets and their CORS rules and tags would take over 16 MiB; delete some"
+                "this key's buckets and their rules and tags would take over 16 MiB; delete some"
             ));
         }
         permit.confirm(&self.coordinator)

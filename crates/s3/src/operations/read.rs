@@ -18,6 +18,7 @@ use s3s::{S3Error, S3Result, s3_error};
 
 use super::conditions::{self, Verdict};
 use super::direct::ObjectRequest;
+use super::lifecycle::add_expiration;
 use super::uploads::part_number;
 use super::versioning::{Place, add_id, id_of_read};
 use super::{Operations, allows_stale};
@@ -61,7 +62,7 @@ impl Operations {
         loop {
             let (object, charge) = self.open_to_send(request, to_read(range), connection).await?;
             if range.is_none() || conditions::range_stands(headers, &object.info.attributes) {
-                return Ok((describe(&object, range, request)?, object, charge));
+                return Ok((self.describe(&object, range, request)?, object, charge));
             }
             range = None;
         }
@@ -91,7 +92,7 @@ impl Operations {
         let object = self.open(request.place()?, ByteRange::Nothing, headers).await?;
         let range = range_in(headers)
             .filter(|_| conditions::range_stands(headers, &object.info.attributes));
-        describe(&object, range, &request)
+        self.describe(&object, range, &request)
     }
 
     /// A get or a head of one part. Where it lies is known only once the object has been opened.
@@ -124,7 +125,7 @@ impl Operations {
                 opened = wanted;
                 continue;
             }
-            let mut answer = describe(&object, range, request)?;
+            let mut answer = self.describe(&object, range, request)?;
             answer.insert(header::CONTENT_LENGTH, (span.end - span.start).into());
             Checksum::remove_from(&mut answer);
             if let Some(checksum) = checksum.filter(|_| wants_checksum(headers)) {
@@ -141,6 +142,29 @@ impl Operations {
             return Ok((answer, object, charge));
         }
         Err(s3_error!(SlowDown, "the object keeps changing; try again"))
+    }
+
+    /// The headers of the answer. A version that is asked for by its id may not be current, so nothing
+    /// is said of when it expires.
+    fn describe(
+        &self,
+        object: &Object,
+        range: Option<Range>,
+        request: &ObjectRequest<'_>,
+    ) -> S3Result<HeaderMap> {
+        let mut headers = headers_of(object, range, request)?;
+        let tags = || {
+            ObjectRecord::decode_with_tags(&object.metadata)
+                .ok()?
+                .1
+                .filter(|_| !object.has_outdated_tags)
+        };
+        let expiration = self.expiration(request.permit.bucket(), &request.key, &object.info, tags);
+        add_expiration(
+            &mut headers,
+            expiration.filter(|_| request.parameter("versionId").is_none()),
+        );
+        Ok(headers)
     }
 
     /// Reads an object, as freshly as `headers` ask.
@@ -262,14 +286,14 @@ fn to_read(range: Option<Range>) -> ByteRange {
 }
 
 /// The headers of the answer to a get or a head, unless its conditions or its range rule one out.
-fn describe(
+fn headers_of(
     object: &Object,
     range: Option<Range>,
     ObjectRequest { permit, parts, .. }: &ObjectRequest<'_>,
 ) -> S3Result<HeaderMap> {
     let Parts { headers: request, uri, .. } = parts;
     let (size_bytes, attributes) = (object.info.size_bytes, &object.info.attributes);
-    let (record, tag_count) = ObjectRecord::decode_with_tag_count(&object.metadata)?;
+    let (record, tags) = ObjectRecord::decode_with_tags(&object.metadata)?;
     let mut headers = HeaderMap::with_capacity(12);
     headers.insert(header::ETAG, text::etag_header(attributes));
     headers.insert(header::LAST_MODIFIED, text::http_date(attributes.modified_ms));
@@ -284,8 +308,8 @@ fn describe(
         Verdict::Failed => return Err(s3_error!(PreconditionFailed, "the object has changed")),
         Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
     }
-    if let Some(count) = tag_count.filter(|_| !object.has_outdated_tags) {
-        headers.insert(X_AMZ_TAGGING_COUNT, count.into());
+    if let Some(tags) = tags.filter(|_| !object.has_outdated_tags) {
+        headers.insert(X_AMZ_TAGGING_COUNT, tags.count().into());
     }
     let span = to_read(range).clip(size_bytes);
     headers.insert(header::CONTENT_LENGTH, (span.end - span.start).into());

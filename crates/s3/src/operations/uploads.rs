@@ -91,7 +91,10 @@ impl Operations {
         let bucket = permit(&request.extensions).bucket();
         let id = self.coordinator.create_upload(bucket, &input.key, record).await.or_s3_error()?;
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
+        let (abort_date, abort_rule_id) = self.abort_date(bucket, &input.key, id).unzip();
         Ok(S3Response::new(CreateMultipartUploadOutput {
+            abort_date,
+            abort_rule_id,
             bucket: Some(input.bucket),
             key: Some(input.key),
             upload_id: Some(id.to_string()),
@@ -141,7 +144,11 @@ impl Operations {
             part
         });
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
+        let (abort_date, abort_rule_id) =
+            self.abort_date(&upload.bucket, upload.key, upload.id).unzip();
         Ok(S3Response::new(ListPartsOutput {
+            abort_date,
+            abort_rule_id,
             parts: Some(parts.collect()),
             bucket: Some(input.bucket),
             key: Some(input.key),

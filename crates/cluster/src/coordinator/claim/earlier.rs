@@ -6,7 +6,7 @@ use cairn_store::{Birth, Key, Stat, Version};
 
 use super::head::{Head, Replaced};
 use super::veto::is_multipart;
-use super::{Claim, Proposer, Write};
+use super::{Claim, Expiry, Proposer, Write};
 use crate::coordinator::failed_writes::Sought;
 use crate::coordinator::quorum_read::{Finding, Goal};
 use crate::counters::Event;
@@ -39,11 +39,13 @@ pub(super) enum Progress {
     Unknown,
 }
 
-/// The id and the write in a claim's metadata.
-fn decode(metadata: &[u8]) -> postcard::Result<(u64, Option<Write>)> {
+/// The id, the write and the expiry in a claim's metadata.
+fn decode(metadata: &[u8]) -> postcard::Result<(u64, Option<Write>, Option<Expiry>)> {
     let ((claim, write), rest): ((_, Option<Write>), _) = postcard::take_from_bytes(metadata)?;
-    let id = if rest.is_empty() { VersionId::Null } else { postcard::from_bytes(rest)? };
-    Ok((claim, write.map(|it| Write { id, ..it })))
+    let (id, rest) =
+        if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest)? };
+    let expiry = (!rest.is_empty()).then(|| postcard::from_bytes(rest)).transpose()?;
+    Ok((claim, write.map(|it| Write { id, ..it }), expiry))
 }
 
 impl Proposer<'_> {
@@ -54,7 +56,7 @@ impl Proposer<'_> {
             let Some(Stored { mut id, mut claim, damaged }) = self.read_claim().await? else {
                 return Ok(());
             };
-            let progress = match self.progress(&claim, &damaged).await? {
+            let progress = match self.progress(&mut claim, &damaged).await? {
                 // An upload must not end on the strength of a write that may yet be made void.
                 Progress::Damaged if self.open_upload(&claim).await?.is_some() => Progress::Due,
                 Progress::Damaged => Progress::Done,
@@ -136,10 +138,18 @@ impl Proposer<'_> {
             }
         };
         let decode = |bytes: Bytes| decode(&bytes).or(Err(Error::Damaged));
-        let (id, write) = metadata.map(decode).transpose()?.unwrap_or_default();
+        let (id, write, expiry) = metadata.map(decode).transpose()?.unwrap_or_default();
+        // Nobody may finish this one either. The change of rules has fenced its commits off.
+        if expiry.as_ref().is_some_and(|it| !self.is_under(it.rules))
+            && coordinator.obeys(Rule::WithdrawnExpiriesAreDropped)
+        {
+            self.surface_unread_claim(self.giver).await?;
+            coordinator.node.counters.note(Event::WithdrawnExpiry);
+            return Ok(None);
+        }
         let (ends, size_bytes) = (Head::read(&info).ending(info.version), info.size_bytes);
         let body = Source::Shared((claim_key.clone(), info.version).into());
-        Ok(Some(Stored { id, claim: Claim { write, ends, body, size_bytes }, damaged }))
+        Ok(Some(Stored { id, claim: Claim { write, ends, body, size_bytes, expiry }, damaged }))
     }
 
     /// A giver that is a member shows no copy of the claim, and no damage, until that is finished.
@@ -151,10 +161,15 @@ impl Proposer<'_> {
 
     pub(super) async fn progress(
         &self,
-        claim: &Claim,
+        claim: &mut Claim,
         damaged: &[Stat],
     ) -> Result<Progress, Error> {
         let Some(write) = &claim.write else { return self.progress_unread(claim, damaged).await };
+        let of_write = self.progress_of(write).await?;
+        Box::pin(self.progress_with_removals(claim, of_write)).await
+    }
+
+    pub(super) async fn progress_of(&self, write: &Write) -> Result<Progress, Error> {
         let obeys = |rule| self.coordinator.node.peek_map().obeys(rule);
         let judge = |Finding { route, holding, .. }| {
             let is_absent = holding.is_none_or(|stat| stat.object.is_none());

@@ -204,6 +204,7 @@ mod tests {
             .of::<Head>()
             .of::<super::super::Write>()
             .of::<crate::VersionId>()
+            .of::<super::super::Expiry>()
             .check("claim");
     }
 }

@@ -17,7 +17,7 @@ use crate::coordinator::get::Subject;
 use crate::coordinator::quorum_read::Finding;
 use crate::coordinator::reserve::Author;
 use crate::coordinator::tally::{Holding, version};
-use crate::message::{Content, EntryFor, Source};
+use crate::message::{Content, EntryFor};
 use crate::{Address, Condition, Coordinator, Deletion, Error, Position, Sender, VersionId, key};
 
 /// Where a write goes.
@@ -135,7 +135,8 @@ impl Coordinator {
         id: VersionId,
         condition: Option<&Condition<'_>>,
     ) -> Result<Option<Deletion>, Error> {
-        let mut proposer = Proposer::prepare_to_remove(self, null, id).await?;
+        let mut proposer =
+            Proposer::prepare_to_remove(self, null, std::slice::from_ref(&id)).await?;
         let finding = proposer.read(id).await?;
         // A bucket's own doubt never ends, and is about what may have come back, not what is missing.
         let lacks_nothing = finding.route.doubt.is_none() || {
@@ -144,19 +145,25 @@ impl Coordinator {
         };
         let found = finding.certain(condition.is_none() && lacks_nothing)?;
         condition.map_or(Ok(()), |it| check(it, found))?;
-        let Some(below) = self.version_to_remove(&finding, proposer.ballot) else {
+        let Some(write) = self.removal(&finding, proposer.ballot) else {
             return Ok(None);
         };
         let _turn = self.turn_to_delete(null).await?;
         let purpose = if found.is_some() { EntryFor::Ending } else { EntryFor::Absence };
         let freed_bytes = async { Ok(found.map_or(0, |it| it.size_bytes)) };
         Box::pin(self.require_room_for_claim(null, purpose, freed_bytes)).await?;
-        // A tombstone is never disputed.
-        let version = Version { born: Default::default(), ..next_step(below) };
-        let write = Some(Write { id, version, object: None });
-        let claim = Claim { write, ends: None, body: Source::Nothing, size_bytes: 0 };
+        let (version, claim) = (write.version, Claim { write: Some(write), ..Claim::NOTHING });
         let version = proposer.propose(claim).await?.unwrap_or(version);
         Ok(found.map(|info| Deletion { version, marker: info.is_marker().then_some(id) }))
+    }
+
+    /// The tombstone for the version in `finding`, if it needs one. Every delete by id gets it here,
+    /// whether it is a client's or a lifecycle rule's.
+    pub(super) fn removal(&self, finding: &Finding, ballot: Version) -> Option<Write> {
+        let below = self.version_to_remove(finding, ballot)?;
+        // A tombstone is never disputed.
+        let version = Version { born: Default::default(), ..next_step(below) };
+        Some(Write { id: key::version_id(&finding.key), version, object: None })
     }
 
     /// What the tombstone of a delete by id must follow. Even a version that is absent needs one, if a

@@ -29,12 +29,12 @@ const SEARCHES_AT_ONCE: usize = 16;
 
 impl Coordinator {
     /// [Surfaces](Self::surface) the `sought` writes of every version of a name, for a claim that may be
-    /// about to remove one. To be called under that claim's ballot.
+    /// about to remove some. To be called under that claim's ballot.
     pub(in crate::coordinator) async fn surface_name(
         self: &Arc<Self>,
         null: &Key,
         sought: Sought,
-        removed: Option<VersionId>,
+        removed: &[VersionId],
     ) -> Result<Surfaced, Error> {
         let mut retries = Retries::new(&self.node, self.node.config.quorum_timeout);
         let mut surfaced = loop {
@@ -51,7 +51,7 @@ impl Coordinator {
                 }
                 // One that is damaged may yet be made void. A rotten claim may have been for any version.
                 let stays = newest.and_then(|it| it.object).is_some_and(|it| !it.damaged);
-                match stays && Some(id) != removed && sought == Sought::Puts {
+                match stays && !removed.contains(&id) && sought == Sought::Puts {
                     true => ControlFlow::Break(()),
                     false => ControlFlow::Continue(()),
                 }

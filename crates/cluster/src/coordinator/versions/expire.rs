@@ -1,0 +1,202 @@
+//! Carrying out what a disk has found to be due under a bucket's lifecycle rules.
+//!
+//! That disk may be behind, and what it has read may be hours old. So its [`Proposal`] names exactly the
+//! versions that it has judged, and a claim on the name checks at a quorum that they are still so.
+
+use std::sync::Arc;
+
+use cairn_map::{LifecycleRevision, Rule};
+use cairn_store::{Key, Stat};
+use futures::future::try_join_all;
+
+use super::walk::{Next, Walk, one_name};
+use crate::coordinator::claim::{Claim, Expiry, Proposer, Write};
+use crate::coordinator::quorum_read::Finding;
+use crate::counters::Event;
+use crate::message::EntryFor;
+use crate::{Coordinator, Error, ObjectInfo, VersionId, key};
+
+/// What one claim is to expire.
+#[derive(Debug)]
+pub(crate) struct Proposal {
+    /// The key of the name's null version.
+    pub null: Key,
+    /// The rules that make it due.
+    pub rules: LifecycleRevision,
+    pub due: Due,
+}
+
+#[derive(Debug)]
+pub(crate) enum Due {
+    /// The current object, which is deleted as if by a client that gives no id.
+    Current(ObjectInfo),
+    Versions(OldVersions),
+}
+
+/// Versions that are to be deleted for good.
+#[derive(Debug)]
+pub(crate) struct OldVersions {
+    /// A version above them. While it exists, none of them has been current since its date.
+    pub beneath: ObjectInfo,
+    pub versions: Vec<ObjectInfo>,
+    /// How many noncurrent objects there must be, from the top down to `beneath`.
+    pub newer_versions: u32,
+    /// Whether `beneath` is a marker that goes too, if no other version is left.
+    pub with_marker: bool,
+}
+
+impl Proposal {
+    /// How many registers it would write.
+    pub fn writes(&self) -> usize {
+        match &self.due {
+            Due::Current(_) => 1,
+            Due::Versions(it) => it.versions.len() + usize::from(it.with_marker),
+        }
+    }
+}
+
+impl Coordinator {
+    /// Expires as much of `proposal` as is still so, and says how many versions that was.
+    pub(crate) async fn expire(self: &Arc<Self>, proposal: &Proposal) -> Result<usize, Error> {
+        let Proposal { null, rules, due } = proposal;
+        let (event, outcome) = match due {
+            Due::Current(it) => (Event::ExpiredObject, self.expire_current(null, *rules, it).await),
+            Due::Versions(it) => (Event::ExpiredVersion, self.expire_old(null, *rules, it).await),
+        };
+        match outcome {
+            Err(Error::ConditionFailed { .. }) => Ok(0),
+            other => {
+                other.inspect(|&count| (0..count).for_each(|_| self.node.counters.note(event)))
+            }
+        }
+    }
+
+    async fn expire_current(
+        self: &Arc<Self>,
+        null: &Key,
+        rules: LifecycleRevision,
+        judged: &ObjectInfo,
+    ) -> Result<usize, Error> {
+        let is_conditional = self.obeys(Rule::ExpiryIsConditional);
+        let is_it =
+            |now: Option<&ObjectInfo>| now.is_some_and(|it| it == judged || !is_conditional);
+        let (mut proposer, placement) = self.prepare_if(null, &is_it).await?;
+        let _turn = self.turn_to_delete(null).await?;
+        let claim = self.claim_to_delete(&proposer, placement).await?;
+        self.propose_expiry(&mut proposer, claim, Expiry { rules, removals: Vec::new() }).await
+    }
+
+    async fn expire_old(
+        self: &Arc<Self>,
+        null: &Key,
+        rules: LifecycleRevision,
+        old: &OldVersions,
+    ) -> Result<usize, Error> {
+        let marker = old.with_marker.then_some(&old.beneath);
+        let ids = Vec::from_iter(old.versions.iter().chain(marker).map(|it| it.version_id));
+        let mut proposer = Proposer::prepare_to_remove(self, null, &ids).await?;
+        let above = proposer.read(old.beneath.version_id).await?;
+        let is_covered = above.is_intact(&old.beneath) || !self.obeys(Rule::OnlyNoncurrentExpire);
+        if !is_covered || !self.has_enough_newer(null, old).await? {
+            return Ok(0);
+        }
+        let removals = old.versions.iter().map(|it| self.removal_if_unchanged(&proposer, it));
+        let mut writes = Vec::from_iter(try_join_all(removals).await?.into_iter().flatten());
+        if let Some(marker) = marker
+            && self.is_left_alone(null, marker.version_id, &writes).await?
+        {
+            writes.extend(self.removal_if_unchanged(&proposer, marker).await?);
+        }
+        let goes = |it: &&ObjectInfo| writes.iter().any(|write| write.id == it.version_id);
+        let freed_bytes = old.versions.iter().filter(goes).map(|it| it.size_bytes).sum();
+        let write @ Some(_) = writes.pop() else { return Ok(0) };
+        let _turn = self.turn_to_delete(null).await?;
+        self.require_room_for_claim(null, EntryFor::Ending, async { Ok(freed_bytes) }).await?;
+        let claim = Claim { write, ..Claim::NOTHING };
+        let removals = writes.into_iter().map(|it| (it.id, it.version)).collect();
+        self.propose_expiry(&mut proposer, claim, Expiry { rules, removals }).await
+    }
+
+    /// This node's map has the epoch of the ballot, in which alone the claim can be chosen.
+    async fn propose_expiry(
+        &self,
+        proposer: &mut Proposer<'_>,
+        claim: Claim,
+        expiry: Expiry,
+    ) -> Result<usize, Error> {
+        if self.node.route(proposer.key)?.doubt.is_some() && self.obeys(Rule::NoExpiryInDoubt) {
+            return Err(Error::PossiblyStale);
+        } else if !proposer.is_under(expiry.rules) && self.obeys(Rule::ExpiryChecksItsRules) {
+            return Ok(0);
+        }
+        let count = 1 + expiry.removals.len();
+        proposer.propose(Claim { expiry: Some(expiry), ..claim }).await.map(|_| count)
+    }
+
+    /// Its tags, among all else, must be as they were when it was `judged`.
+    async fn removal_if_unchanged(
+        self: &Arc<Self>,
+        proposer: &Proposer<'_>,
+        judged: &ObjectInfo,
+    ) -> Result<Option<Write>, Error> {
+        let finding = proposer.read(judged.version_id).await?;
+        if !finding.is_intact(judged) && self.obeys(Rule::ExpiryIsConditional) {
+            return Ok(None);
+        }
+        Ok(self.removal(&finding, proposer.ballot))
+    }
+
+    async fn has_enough_newer(
+        self: &Arc<Self>,
+        null: &Key,
+        OldVersions { beneath, newer_versions, .. }: &OldVersions,
+    ) -> Result<bool, Error> {
+        if *newer_versions == 0 || !self.obeys(Rule::ExpiryCountsNewerVersions) {
+            return Ok(true);
+        }
+        let (mut count, mut has_current) = (0, false);
+        let visit = |register: Key, stat: Stat| {
+            if let Some(info) = ObjectInfo::of(&stat).filter(|_| is_sure_to_stay(&stat)) {
+                count += u32::from(std::mem::replace(&mut has_current, true) && !info.is_marker());
+            }
+            let is_last =
+                count == *newer_versions || key::version_id(&register) == beneath.version_id;
+            Ok(if is_last { Next::Stop } else { Next::Older })
+        };
+        let walk = Walk { limit: *newer_versions as usize + 1, ..Walk::default() };
+        self.walk(one_name(null), walk, visit).await?;
+        Ok(count == *newer_versions)
+    }
+
+    /// Whether `removals` leave no version but `marker`. Failed puts must have been settled.
+    async fn is_left_alone(
+        self: &Arc<Self>,
+        null: &Key,
+        marker: VersionId,
+        removals: &[Write],
+    ) -> Result<bool, Error> {
+        let mut is_alone = true;
+        let visit = |register: Key, stat: Stat| {
+            let id = key::version_id(&register);
+            is_alone &=
+                stat.object.is_none() || id == marker || removals.iter().any(|it| it.id == id);
+            Ok(if is_alone { Next::Older } else { Next::Stop })
+        };
+        self.walk(one_name(null), Walk { limit: removals.len() + 2, ..Walk::default() }, visit)
+            .await?;
+        Ok(is_alone || !self.obeys(Rule::OnlyLoneMarkersExpire))
+    }
+}
+
+impl Finding {
+    /// Whether it is exactly `judged`, and is sure to stay so.
+    fn is_intact(&self, judged: &ObjectInfo) -> bool {
+        let found = self.holding.filter(is_sure_to_stay).and_then(|it| ObjectInfo::of(&it));
+        found.is_some_and(|it| ObjectInfo { version_id: judged.version_id, ..it } == *judged)
+    }
+}
+
+/// One that is damaged may yet be made void, and one that is disputed may have been deleted.
+fn is_sure_to_stay(stat: &Stat) -> bool {
+    !stat.is_damaged() && !stat.version.is_disputed()
+}
