@@ -85,6 +85,19 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::RegistryRuns | Rule::UnvouchedDisks | Rule::UnvouchedSurvivors => return None,
         // The model has no buckets. The simulator's `catalogs` tests miss this.
         Rule::Catalogs => return None,
+        // Nor has it lifecycle rules. The simulator's `lifecycle` tests miss these.
+        Rule::ExpiryByClusterTime
+        | Rule::ExpiryWaitsOutLeaps
+        | Rule::ExpiryIsConditional
+        | Rule::OnlyNoncurrentExpire
+        | Rule::ExpiryCountsNewerVersions
+        | Rule::OnlyLoneMarkersExpire
+        | Rule::MarkersExpireLast
+        | Rule::EveryRemovalIsFinished
+        | Rule::NoExpiryInDoubt
+        | Rule::ExpiryChecksItsRules
+        | Rule::LifecycleBarrier
+        | Rule::WithdrawnExpiriesAreDropped => return None,
         // The model has one register for a name. The simulator's `versions` tests miss these.
         Rule::ReserveByName
         | Rule::WriteBackTombstones

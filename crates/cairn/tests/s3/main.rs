@@ -130,6 +130,18 @@ fn our_own_commands_and_the_console_understand_versions() {
 }
 
 #[test]
+fn a_bucket_has_lifecycle_rules() {
+    run("lifecycle.Rules", &cluster(&[]));
+}
+
+#[test]
+fn lifecycle_rules_expire_what_is_due_and_a_trash_bin_empties_itself() {
+    let cluster = cluster(&["--set", "cluster.lifecycle_day=1s"]);
+    run("lifecycle.Expiry", &cluster);
+    run("lifecycle.VersionedExpiry", &cluster);
+}
+
+#[test]
 fn a_bucket_has_tags() {
     run("bucket_tags", &cluster(&[]));
 }

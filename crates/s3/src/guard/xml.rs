@@ -12,15 +12,31 @@ const MAX_DEPTH: usize = 16;
 type Container = (&'static str, &'static [&'static str]);
 
 /// The roots and the lists. `s3s` skips all else in them, and so would leave a part that is
-/// misspelled out of its object.
-const CONTAINERS: [Container; 10] = [
+/// misspelled out of its object. In a lifecycle rule it skips text, and would apply `<Filter>a/</Filter>` to all.
+const CONTAINERS: [Container; 13] = [
     ("AccessControlList", &["Grant"]),
     ("AccessControlPolicy", &["AccessControlList", "Owner"]),
+    ("And", &["ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
     ("CORSConfiguration", &["CORSRule"]),
     ("CompleteMultipartUpload", &["Part"]),
     ("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint"]),
     ("Delete", &["Object", "Quiet"]),
+    ("Filter", &["And", "ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
     ("LifecycleConfiguration", &["Rule"]),
+    (
+        "Rule",
+        &[
+            "AbortIncompleteMultipartUpload",
+            "Expiration",
+            "Filter",
+            "ID",
+            "NoncurrentVersionExpiration",
+            "NoncurrentVersionTransition",
+            "Prefix",
+            "Status",
+            "Transition",
+        ],
+    ),
     ("TagSet", &["Tag"]),
     ("Tagging", &["TagSet"]),
     ("VersioningConfiguration", &["MfaDelete", "Status"]),

@@ -14,7 +14,7 @@ use cairn_store::Key;
 
 use super::layout::ms;
 use super::machinery::{Drive, Network, REGISTRY, SimRegistry, address_of, dice, executor};
-use super::oracle::{self, History, Order, Stacks, Tags, Timelines};
+use super::oracle::{self, Expiries, History, Order, Stacks, Tags, Timelines};
 use super::{Crash, Layout, Machine};
 use crate::Violation;
 
@@ -42,6 +42,7 @@ pub struct World {
     pub(super) wipes: RefCell<Vec<(NodeId, Duration)>>,
     pub(super) tags: Tags,
     pub(super) stacks: Stacks,
+    pub(super) expiries: Expiries,
     pub(super) timelines: Timelines,
     machines: RefCell<Vec<Rc<Machine>>>,
     /// What started the registry.
@@ -80,6 +81,7 @@ impl World {
             wipes,
             tags,
             stacks: Stacks::default(),
+            expiries: Expiries::default(),
             timelines,
             machines,
             requests,

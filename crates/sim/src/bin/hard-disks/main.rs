@@ -13,7 +13,10 @@ use std::time::Duration;
 use cairn_bench::Workload;
 use cairn_cluster::{Config, Upkeep};
 use cairn_disk::Faults;
-use cairn_map::{DiskId, NodeId};
+use cairn_map::{
+    Day, DiskId, Expiration, Lifecycle, LifecycleRule, NodeId, NoncurrentExpiration, Setting,
+    Versioning,
+};
 use cairn_sim::cluster::machinery::{Timing, executor};
 use cairn_sim::cluster::{Crash, Layout, Machine, NEVER, World};
 use cairn_sim::{Run, Violation};
@@ -39,7 +42,7 @@ const SAMPLES: u32 = 10;
 // (`journal/a-drives-mechanics.md`). Scale models kept the latency limits at 70 operations a
 // second, and disks of 4 GiB at 50. With the write cache on, the scale models kept them only at 35.
 // Without the scrub, the p99 of gets and puts at 70 fell from 42 and 81 ms to 39 and 79. No gain
-// was measured for the others.
+// was measured for the others. `journal/expiring-objects.md` has what a trash bin costs.
 /// Runs a cluster of hard disks under an open loop, in simulated time.
 #[derive(Parser)]
 struct Args {
@@ -107,6 +110,9 @@ struct Args {
     /// How long a silent disk is waited for before it is rebuilt
     #[arg(long, default_value_t = Upkeep::default().rebuild_after.as_secs())]
     rebuild_after_seconds: u64,
+    /// After the ageing, enable versioning and empty the trash after a day of this length
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    trash_day_seconds: Option<u64>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
     #[command(flatten)]
@@ -160,6 +166,9 @@ async fn run(mut args: Args) -> Result<(), Violation> {
     if let Some(seconds) = args.compact_every_seconds {
         executor::spawn(keep_compacting(world.clone(), Duration::from_secs(seconds)));
     }
+    if args.trash_day_seconds.is_some() {
+        keep_a_trash_bin(&world).await;
+    }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
         strike(&args, &world, nth);
         let duration = Duration::from_secs(seconds);
@@ -171,6 +180,23 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         report::print_disks(&world, args.disk_bytes(), &readings);
     }
     Ok(())
+}
+
+async fn keep_a_trash_bin(world: &World) {
+    let noncurrent = Some(NoncurrentExpiration { days: 1, newer_versions: 0 });
+    let rule = LifecycleRule {
+        current: Some(Expiration::LoneMarkers(true)),
+        noncurrent,
+        ..Default::default()
+    };
+    let (bucket, machine) = (world.bucket.id, world.machine(NodeId(1)));
+    for setting in
+        [Setting::Versioning(Versioning::Enabled), Setting::Lifecycle(Lifecycle([rule].into()))]
+    {
+        let set =
+            machine.perform(async move |host| host.coordinator().configure(bucket, setting).await);
+        assert_eq!(set.await, Some(Ok(())));
+    }
 }
 
 async fn watch(world: &World, duration: Duration) -> Vec<Reading> {
@@ -267,6 +293,9 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
         ..Layout::plain(args.nodes)
     };
     layout.weather.delay = Duration::from_micros(400);
+    if let Some(seconds) = args.trash_day_seconds {
+        layout.config.lifecycle_day = Day(Duration::from_secs(seconds));
+    }
     if args.bodies_in_log {
         layout.store.bodies.placement = Placement::Log;
     }

@@ -3,12 +3,24 @@
 use std::sync::Arc;
 
 use cairn_cluster::Error;
-use cairn_map::{Bucket, BucketAccess};
+use cairn_map::{Bucket, BucketAccess, Lifecycle, LifecycleRule, Setting};
 
 use super::Client;
 use crate::cluster::machinery::trace;
 
 impl Client {
+    /// Replaces its bucket's lifecycle rules.
+    pub fn set_lifecycle<R: IntoIterator<Item = LifecycleRule>>(
+        &self,
+        rules: R,
+    ) -> impl Future<Output = Result<(), Error>> + use<R> {
+        let rules = Lifecycle(rules.into_iter().collect());
+        self.world.expiries.allow(&rules.0);
+        self.ask(async move |client, node| {
+            node.configure(client.bucket.id, Setting::Lifecycle(rules)).await
+        })
+    }
+
     /// The bucket that has `name`, which is created if there is none.
     pub fn find_or_create_bucket(
         &self,

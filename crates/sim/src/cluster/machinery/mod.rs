@@ -17,4 +17,4 @@ pub use contents::Contents;
 pub use drive::{Drive, Hang, Timing};
 pub use network::{Hold, Message, Network, REGISTRY, Weather, address_of};
 pub use registry::{DELTA_BYTES, Revision, SimRegistry};
-pub use runtime::SimRuntime;
+pub use runtime::{DAWN_MS, SimRuntime};

@@ -10,7 +10,7 @@ use super::dice;
 use super::executor::{self, Process};
 
 /// What a correct wall clock shows when a run begins.
-const DAWN_MS: u64 = 1_800_000_000_000;
+pub const DAWN_MS: u64 = 1_800_000_000_000;
 
 /// The runtime of one life of one node.
 #[derive(Debug)]

@@ -6,6 +6,7 @@
 mod copies;
 mod endings;
 mod errors;
+mod expiries;
 mod flushed;
 mod history;
 mod last_copy;
@@ -24,6 +25,7 @@ pub use errors::{
     harmed_drives_of, has_value_set_aside, is_beyond_repair, is_rightly_disputed,
     is_rightly_doubted, may_be_in_doubt, may_have_been_given_up, may_have_diverged, was_buried,
 };
+pub use expiries::Expiries;
 pub use flushed::check_acknowledgement;
 pub use history::History;
 pub use last_copy::check_destructions;

@@ -64,6 +64,7 @@ pub fn model_version(info: &ObjectInfo) -> model::Version<Rank> {
 #[derive(Clone)]
 pub struct Line {
     start: u64,
+    is_a_clients: bool,
     /// With no request, it has shown nothing and can have had no effect.
     state: Arc<Mutex<(Option<Request>, Outcome)>>,
 }
@@ -71,7 +72,12 @@ pub struct Line {
 impl Line {
     /// One that is in no record.
     pub fn new(start: u64) -> Self {
-        Self { start, state: Arc::new((None, Outcome::Unknown).into()) }
+        Self { start, is_a_clients: true, state: Arc::new((None, Outcome::Unknown).into()) }
+    }
+
+    /// One for what a lifecycle rule may do.
+    pub(super) fn of_an_expiry(start: u64) -> Self {
+        Self { is_a_clients: false, ..Self::new(start) }
     }
 
     /// Says what the request is, as far as that is known by now.
@@ -133,6 +139,29 @@ impl Stacks {
         ids.into_iter().map(version_id).collect()
     }
 
+    /// Whether a client had begun to delete a version by its id, `by` then.
+    pub(super) fn was_delete_sent(&self, null: &Key, id: VersionId, by: Duration) -> bool {
+        self.has_request(null, |it| is_delete_of(it, id) && time(it.start) <= by)
+    }
+
+    /// Whether that had been acknowledged.
+    pub(super) fn was_deleted(&self, null: &Key, id: VersionId, by: Duration) -> bool {
+        self.has_request(null, |it| is_delete_of(it, id) && was_done(it, by))
+    }
+
+    /// Whether an answer had named the version.
+    pub(super) fn was_named(&self, null: &Key, id: VersionId, by: Duration) -> bool {
+        self.has_request(null, |it| {
+            it.versions().any(|it| it.id == model_id(id)) && was_done(it, by)
+        })
+    }
+
+    fn has_request(&self, null: &Key, is_it: impl Fn(&model::Operation<Rank>) -> bool) -> bool {
+        let names = self.names.borrow();
+        let lines = names.get(null).into_iter().flatten().filter(|it| it.is_a_clients);
+        lines.filter_map(Line::operation).any(|it| is_it(&it))
+    }
+
     fn history(&self, null: &Key) -> model::History<Rank> {
         let (names, modes) = (self.names.borrow(), self.modes.borrow());
         let bucket = Parsed::of(null).map(|it| it.bucket);
@@ -154,6 +183,14 @@ impl Stacks {
                 .map_err(|violation| Violation(format!("the name {null:?} is {violation}")))
         })
     }
+}
+
+fn is_delete_of(request: &model::Operation<Rank>, id: VersionId) -> bool {
+    matches!(request.action, Request::Remove(it, _) if it == model_id(id))
+}
+
+fn was_done(request: &model::Operation<Rank>, by: Duration) -> bool {
+    matches!(request.outcome, Outcome::Done(end) if time(end) < by)
 }
 
 /// Every marker of a name that a drive has ever flushed. A listing or a condition may have met one
@@ -247,7 +284,7 @@ fn check_between_lapses(
 
 /// When a limit first applied to a write of `register` that an answer has named, or may have rested
 /// on. A get of the name does not say which tombstones it has passed.
-fn first_lapse(world: &World, register: &Key) -> Option<(u64, Excuse)> {
+pub(super) fn first_lapse(world: &World, register: &Key) -> Option<(u64, Excuse)> {
     let (limits, now) = (Limits::of(world, register), executor::now());
     let copies = limits.copies.with_twins(register);
     let versions = BTreeSet::from_iter(copies.entries(now).map(|it| it.version));

@@ -105,7 +105,8 @@ impl Storm {
     }
 
     pub(super) async fn clock_jump(&self) {
-        let Some(life) = self.target().life() else { return };
+        let only = self.world.layout.has_one_wrong_clock.then(|| self.world.machines().remove(0));
+        let Some(life) = only.unwrap_or_else(|| self.target()).life() else { return };
         let jump = dice::up_to(ms(3_600_000));
         match dice::within(0..3) {
             0 => life.process.leap(jump / 100),

@@ -2,6 +2,7 @@
 
 mod failed_puts;
 mod late_disks;
+mod lifecycle;
 mod losses;
 mod modes;
 mod order;

@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use cairn_sim::cluster::Cut;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_store::Key;
@@ -10,6 +11,25 @@ use futures::future::{Either, join_all, select};
 
 use super::*;
 use crate::buckets::catalogs::Backup;
+
+impl Stage {
+    /// Adds so many nodes that a change can be ratified without the members and the writer.
+    pub(super) async fn outnumber_the_members(&self) -> Played {
+        for _ in 0..5 {
+            self.add_newcomer().await?;
+        }
+        self.until_whole().await?;
+        sleep(ms(3000)).await;
+        Ok(())
+    }
+
+    /// They and the writer then reach only each other.
+    pub(super) fn cut_off_the_members(&self) -> [Cut; 4] {
+        let unaware = [A, B, C, WRITER];
+        let others = self.addresses().filter(|it| !unaware.contains(it));
+        unaware.map(|node| self.cut(node, others.clone()))
+    }
+}
 
 /// Every client here also names the bucket as it was at its creation.
 #[test]
@@ -46,14 +66,8 @@ fn a_put_that_meets_a_change_of_mode_is_not_acknowledged_beneath_a_later_one() {
 #[test]
 fn enabling_is_not_acknowledged_while_a_partition_could_still_overwrite_in_place() {
     holds_with_and_thanks_to(with_versions, Rule::ModeBarrier, async |stage| {
-        for _ in 0..5 {
-            stage.add_newcomer().await?;
-        }
-        stage.until_whole().await?;
-        sleep(ms(3000)).await;
-        let unaware = [A, B, C, WRITER];
-        let others = stage.addresses().filter(|it| !unaware.contains(it));
-        let cuts = unaware.map(|node| stage.cut(node, others.clone()));
+        stage.outnumber_the_members().await?;
+        let cuts = stage.cut_off_the_members();
         let hasty = |node| stage.client(node).hanging_up_after(ms(1200));
         hasty(READER).set_versioning(Versioning::Enabled).await.ok();
         hasty(WRITER).put(KEY, 200).await.ok();

@@ -1,0 +1,202 @@
+//! Invariant: lifecycle rules delete only what is due by the true time.
+//!
+//! Each expiry that the rules allow is entered in the records as a request that begins when it falls due,
+//! and is never answered. The other checks then refuse any other. That leaves out what an expiry must have
+//! found in the name's other versions, which is checked here against the drives.
+//!
+//! Tags, counts of newer versions and the removal of rules are left to the scenes.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use cairn_bench::history::{Action, Condition, Outcome};
+use cairn_cluster::key::{self, Kind, Parsed};
+use cairn_cluster::{ObjectInfo, Position, VersionId};
+use cairn_map::{Expiration, LifecycleRule};
+use cairn_store::Key;
+
+use super::stacks::first_lapse;
+use super::{Line, Request, Sight, model_id, model_version};
+use crate::Violation;
+use crate::cluster::machinery::DAWN_MS;
+use crate::cluster::{Value, World, ms};
+
+/// The rules that the usual bucket has been given, and what has been entered for them.
+#[derive(Default)]
+pub struct Expiries {
+    rules: RefCell<BTreeSet<LifecycleRule>>,
+    entered: RefCell<BTreeSet<(Key, Position, Duration, bool)>>,
+}
+
+/// A version that some drive has flushed.
+struct Stored {
+    register: Key,
+    info: ObjectInfo,
+    /// No later than the true time of its write.
+    written: Duration,
+    flushed: Duration,
+    /// When a drive first had a tombstone in its place. Unknown for a null version.
+    deleted: Option<Duration>,
+}
+
+/// One name's, from the oldest up.
+type Versions = BTreeMap<Position, Stored>;
+
+impl Expiries {
+    /// Comes before a request that sets `rules`.
+    pub fn allow(&self, rules: &[LifecycleRule]) {
+        self.rules.borrow_mut().extend(rules.iter().filter(|it| !it.is_disabled).cloned());
+    }
+
+    /// All that were ever set.
+    pub fn rules(&self) -> Vec<LifecycleRule> {
+        self.rules.borrow().iter().cloned().collect()
+    }
+
+    /// Comes before the checks of the records.
+    pub(super) fn check(&self, world: &World) -> Result<(), Violation> {
+        if self.rules.borrow().is_empty() {
+            return Ok(());
+        }
+        for (null, versions) in stored_versions(world) {
+            let versions = Vec::from_iter(versions.into_values());
+            for at in 0..versions.len() {
+                let (below, [version, above @ ..]) = versions.split_at(at) else { continue };
+                self.judge(world, &null, below, version, above)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn judge(
+        &self,
+        world: &World,
+        null: &Key,
+        below: &[Stored],
+        version: &Stored,
+        above: &[Stored],
+    ) -> Result<(), Violation> {
+        let (info, day) = (&version.info, world.layout.config.lifecycle_day.0);
+        let name = Parsed::of(null).map_or(&[][..], |it| it.name);
+        let mut rules = self.rules();
+        rules.retain(|it| {
+            name.starts_with(it.filter.prefix().as_bytes())
+                && it.filter.admits_size(info.size_bytes)
+        });
+        let as_current = rules.iter().filter_map(|it| match it.current? {
+            Expiration::Days(days) => Some(version.written + day * days),
+            Expiration::Date(date_ms) => Some(ms(date_ms.saturating_sub(DAWN_MS))),
+            Expiration::LoneMarkers(expire) => {
+                (expire && info.is_marker()).then_some(version.written)
+            }
+        });
+        let as_current = as_current.min();
+        let days = rules.iter().filter_map(|it| Some(it.noncurrent?.days)).min();
+        let due_beneath = |newer: &Stored| Some(newer.written + day * days?);
+        if let Some(due) = as_current.filter(|_| !info.is_marker()) {
+            self.enter(world, version, due, false);
+        }
+        let as_lone = as_current.filter(|_| info.is_marker());
+        let due = above.iter().filter_map(due_beneath).chain(as_lone).min();
+        if let Some(due) =
+            due.filter(|_| info.version_id == VersionId::Null || version.deleted.is_some())
+        {
+            self.enter(world, version, due, true);
+        }
+
+        let is_ours = |&at: &Duration| !world.stacks.was_delete_sent(null, info.version_id, at);
+        let Some(deleted) = version.deleted.filter(is_ours) else { return Ok(()) };
+        let has_lapsed = |it: &Stored| first_lapse(world, &it.register).is_some();
+        let covers = |it: &Stored| {
+            due_beneath(it).is_some_and(|due| due <= deleted)
+                && (!world.stacks.was_deleted(null, it.info.version_id, deleted) || has_lapsed(it))
+        };
+        let is_uncovered = |it: &Stored| {
+            it.info.version_id != VersionId::Null
+                && it.deleted.is_none_or(|it| it > deleted)
+                && world.stacks.was_named(null, it.info.version_id, version.flushed)
+                && !has_lapsed(it)
+        };
+        let was_due = above.iter().any(covers)
+            || (as_lone.is_some_and(|due| due <= deleted) && !below.iter().any(is_uncovered));
+        let id = model_id(info.version_id);
+        was_due.then_some(()).ok_or_else(|| {
+            Violation(format!(
+                "the cluster went back on {id:?} of {null:?}: it was not due at {deleted:?}"
+            ))
+        })
+    }
+
+    /// Enters a delete of `version`, by its id or as the current one.
+    fn enter(&self, world: &World, version: &Stored, due: Duration, is_by_id: bool) {
+        let Stored { register, info, .. } = version;
+        let (null, position) = (key::null_of(register), key::position(register, info.version));
+        if !self.entered.borrow_mut().insert((null.clone(), position, due, is_by_id)) {
+            return;
+        }
+        let (start, model) = (due.as_micros() as u64, model_version(info));
+        if !world.layout.has_versions {
+            let delete = Action::DeleteIf(Condition::Is(Value::of(info).id), Outcome::Unknown);
+            return (!is_by_id).then(|| world.history.allow(&null, start, delete)).unwrap_or(());
+        }
+        let line = Line::of_an_expiry(start);
+        line.describe(Some(match is_by_id {
+            true => {
+                Request::Remove(model.id, (*register == null).then_some(Sight::Exists(model, None)))
+            }
+            false => {
+                let (content, over) =
+                    (cairn_model::versions::Content::Marker, Some(Sight::Current(model, None)));
+                Request::Put { content, over, id: None }
+            }
+        }));
+        world.history.allow(
+            if is_by_id { register } else { &null },
+            start,
+            Action::Delete(Outcome::Unknown),
+        );
+        world.stacks.enter(null, line);
+    }
+}
+
+/// Those of the usual bucket, by the key of each name's null version.
+fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
+    let mut states = Vec::from_iter(world.drives().flat_map(|(_, drive)| drive.past()));
+    states.sort_by_key(|it| it.since);
+    let is_version = |it: Parsed| {
+        it.bucket == world.bucket.id && matches!(it.kind, Kind::Object | Kind::Version)
+    };
+    let mut names = BTreeMap::<Key, Versions>::new();
+    for state in states {
+        for (register, stat) in
+            state.in_use().entries.iter().filter(|it| Parsed::of(it.0).is_some_and(is_version))
+        {
+            let (version_id, position) =
+                (key::version_id(register), key::position(register, stat.version));
+            let versions = names.entry(key::null_of(register)).or_default();
+            let Some(info) = ObjectInfo::of(stat).map(|it| ObjectInfo { version_id, ..it }) else {
+                let deleted = versions.get_mut(&position).filter(|_| version_id != VersionId::Null);
+                deleted.into_iter().for_each(|it| _ = it.deleted.get_or_insert(state.since));
+                continue;
+            };
+            versions.entry(position).or_insert_with(|| {
+                // Its date may be wrong, either way.
+                let dated =
+                    ms(info.attributes.modified_ms.saturating_sub(DAWN_MS)).min(state.since);
+                let written = dated.max(world.history.start_of_put(&info).unwrap_or_default());
+                if info.is_marker() && version_id != VersionId::Null && position.step > 0 {
+                    world.history.allow_marker(register, written.as_micros() as u64);
+                }
+                Stored {
+                    register: register.clone(),
+                    info,
+                    written,
+                    flushed: state.since,
+                    deleted: None,
+                }
+            });
+        }
+    }
+    names
+}

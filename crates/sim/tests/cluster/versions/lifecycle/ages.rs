@@ -1,0 +1,81 @@
+//! Things expire when their days are up, whatever some clocks say.
+
+use super::*;
+use crate::dates::clocks::{EIGHT_DAYS_MS, set_clock};
+
+#[test]
+fn a_trash_bin_keeps_each_version_for_its_days_and_then_empties_itself_with_a_member_away() {
+    holds_with(
+        with_short_days,
+        enabled(async |stage| {
+            stage.set_rules([trash_bin(5, 0)]).await;
+            let kept = stage.add().await;
+            stage.until_left(&[kept.id]).await?;
+            // Its age counts from now.
+            let marker = stage.hide().await;
+            let _away = stage.isolate(stage.proposer().0);
+            sleep(DAY * 9 / 2).await;
+            demand(stage.listed().await, Ok(vec![marker, kept.id]))?;
+            stage.until_left(&[]).await
+        }),
+    );
+}
+
+#[test]
+fn one_wrong_clock_makes_nothing_expire_early() {
+    let scene = |error_ms| {
+        async move |stage: Stage| {
+            stage.set_rules([current_after(5)]).await;
+            for node in [stage.proposer().0, WRITER] {
+                set_clock(&stage, node, error_ms);
+                let value = stage.client(node).put(KEY, 200).await.expect("all is well");
+                sleep(DAY * 9 / 2).await;
+                demand(stage.current().await, Ok(Some(value)))?;
+                stage.until_left(&[]).await?;
+                set_clock(&stage, node, 0);
+            }
+            Ok(())
+        }
+    };
+    expiry_needs(Rule::ExpiryByClusterTime, scene(EIGHT_DAYS_MS));
+    holds_with(with_short_days, scene(-EIGHT_DAYS_MS));
+}
+
+#[test]
+fn nothing_expires_early_if_all_clocks_leap_ahead_for_less_than_a_day() {
+    expiry_needs(Rule::ExpiryWaitsOutLeaps, async |stage| {
+        stage.set_rules([current_after(5)]).await;
+        let before = stage.current().await;
+        for error_ms in [EIGHT_DAYS_MS, 0, EIGHT_DAYS_MS, 0] {
+            stage.machines().iter().for_each(|it| set_clock(&stage, it.id, error_ms));
+            sleep(DAY * 3 / 4).await;
+        }
+        demand(stage.current().await, before)?;
+        stage.until_left(&[]).await
+    });
+}
+
+#[test]
+fn a_rule_gives_uploads_a_shorter_or_a_longer_life_than_the_clusters_own() {
+    holds_with(with_short_days, async |stage| {
+        let rule = |prefix: &str, days| LifecycleRule {
+            filter: Filter { prefix: Some(prefix.into()), ..Filter::default() },
+            upload_days: Some(days),
+            ..LifecycleRule::default()
+        };
+        stage.set_rules([rule("short", 2), rule("long", 14)]).await;
+        let (client, mut uploads) = (stage.client(WRITER), Vec::new());
+        for name in ["short", "usual", "long"] {
+            uploads.push(client.create_upload(name, 40).await.expect("all is well"));
+        }
+        // The cluster's own is 8 days, and a sweep comes within 3.
+        for (wait_ms, ended) in [(1800, 0), (5200, 1), (6000, 2), (6000, 3)] {
+            sleep(ms(wait_ms)).await;
+            for (nth, upload) in uploads.iter_mut().enumerate() {
+                let expected = if nth < ended { Err(Error::NoSuchUpload) } else { Ok(()) };
+                demand(client.put_part(upload, 10).await, expected)?;
+            }
+        }
+        Ok(())
+    });
+}

@@ -1,0 +1,66 @@
+//! Nothing expires under a rule whose removal has been acknowledged.
+
+use cairn_cluster::key::Kind;
+
+use super::*;
+use crate::buckets::catalogs::Backup;
+
+/// Removes the rule while the expiry of [`KEY`] is `held`. Set again, it must work.
+async fn withdraw_during(stage: &Stage, held: Hold) -> Played {
+    let before = stage.current().await;
+    stage.set_rules([current_after(1)]).await;
+    stage.until_caught(&held, 2).await?;
+    stage.set_rules([]).await;
+    held.release();
+    sleep(stage.layout.config.quorum_timeout).await;
+    demand(stage.current().await, before)?;
+    stage.set_rules([current_after(1)]).await;
+    stage.until_left(&[]).await
+}
+
+#[test]
+fn an_expiry_that_has_been_proposed_is_dropped_with_its_rule() {
+    expiry_needs(Rule::ExpiryChecksItsRules, async |stage| {
+        let (proposer, others) = stage.proposer();
+        withdraw_during(&stage, stage.hold(proposer, others, "Reserve")).await
+    });
+}
+
+#[test]
+fn so_is_one_whose_claim_has_been_written() {
+    expiry_needs(Rule::WithdrawnExpiriesAreDropped, async |stage| {
+        let claim = key::as_kind(&stage.store_key(KEY), Kind::Claim);
+        withdraw_during(&stage, stage.hold_expiry_of(&claim)).await
+    });
+}
+
+#[test]
+fn the_removal_of_a_rule_is_not_acknowledged_while_a_partition_could_still_apply_it() {
+    expiry_needs(Rule::LifecycleBarrier, async |stage| {
+        stage.outnumber_the_members().await?;
+        stage.put().await?;
+        stage.set_rules([current_after(4)]).await;
+        sleep(DAY).await;
+        let (before, cuts) = (stage.current().await, stage.cut_off_the_members());
+        let removal = stage.client(READER).hanging_up_after(ms(1200)).set_lifecycle([]).await;
+        sleep(DAY * 6).await;
+        drop(cuts);
+        stage.until_whole().await?;
+        if removal.is_ok() { demand(stage.current().await, before) } else { Ok(()) }
+    });
+}
+
+#[test]
+fn a_restored_registry_does_not_bring_a_removed_rule_back_into_force() {
+    expiry_needs(Rule::Catalogs, async |stage| {
+        stage.set_rules([current_after(4)]).await;
+        let (before, backup) = (stage.current().await, Backup::of(&stage).await);
+        stage.set_rules([]).await;
+        backup.restore(&stage);
+        sleep(DAY * 5).await;
+        stage.machines().iter().for_each(|machine| machine.start());
+        sleep(DAY * 10).await;
+        stage.until_whole().await?;
+        demand(stage.current().await, before)
+    });
+}
