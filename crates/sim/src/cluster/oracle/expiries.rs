@@ -38,6 +38,8 @@ struct Stored {
     flushed: Duration,
     /// When a drive first had a tombstone in its place. Unknown for a null version.
     deleted: Option<Duration>,
+    /// Whether a conditional delete may have been written over it.
+    may_be_hidden: bool,
 }
 
 /// One name's, from the oldest up.
@@ -94,15 +96,17 @@ impl Expiries {
         let as_current = as_current.min();
         let days = rules.iter().filter_map(|it| Some(it.noncurrent?.days)).min();
         let due_beneath = |newer: &Stored| Some(newer.written + day * days?);
-        if let Some(due) = as_current.filter(|_| !info.is_marker()) {
+        // A request that is never answered makes the checks slow, so only those are entered that left a trace.
+        let may_be_hidden = version.may_be_hidden || !world.layout.has_versions;
+        if let Some(due) = as_current.filter(|_| may_be_hidden && !info.is_marker()) {
             self.enter(world, version, due, false);
         }
         let as_lone = as_current.filter(|_| info.is_marker());
         let due = above.iter().filter_map(due_beneath).chain(as_lone).min();
-        if let Some(due) =
-            due.filter(|_| info.version_id == VersionId::Null || version.deleted.is_some())
-        {
-            self.enter(world, version, due, true);
+        let deleted =
+            version.deleted.or((info.version_id == VersionId::Null).then_some(Duration::ZERO));
+        if let Some((due, deleted)) = due.zip(deleted) {
+            self.enter(world, version, due.max(deleted), true);
         }
 
         let is_ours = |&at: &Duration| !world.stacks.was_delete_sent(null, info.version_id, at);
@@ -168,12 +172,18 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
         it.bucket == world.bucket.id && matches!(it.kind, Kind::Object | Kind::Version)
     };
     let mut names = BTreeMap::<Key, Versions>::new();
+    let mut conditional_deletes = BTreeSet::new();
     for state in states {
         for (register, stat) in
             state.in_use().entries.iter().filter(|it| Parsed::of(it.0).is_some_and(is_version))
         {
             let (version_id, position) =
                 (key::version_id(register), key::position(register, stat.version));
+            let is_delete =
+                ObjectInfo::of(stat).map_or(version_id == VersionId::Null, |it| it.is_marker());
+            conditional_deletes.extend(
+                (is_delete && position.step > 0).then(|| (key::null_of(register), position)),
+            );
             let versions = names.entry(key::null_of(register)).or_default();
             let Some(info) = ObjectInfo::of(stat).map(|it| ObjectInfo { version_id, ..it }) else {
                 let deleted = versions.get_mut(&position).filter(|_| version_id != VersionId::Null);
@@ -194,8 +204,19 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
                     written,
                     flushed: state.since,
                     deleted: None,
+                    may_be_hidden: false,
                 }
             });
+        }
+    }
+    for (null, delete) in conditional_deletes {
+        let versions = names.entry(null).or_default();
+        let is_base =
+            |it: &Position| Position { step: it.step + 1, nonce: delete.nonce, ..*it } == delete;
+        // After a change of mode, or above a tombstone, its position does not tell what it has read.
+        let is_known = versions.keys().any(is_base);
+        for (position, version) in versions.range_mut(..delete) {
+            version.may_be_hidden |= is_base(position) || !is_known;
         }
     }
     names
