@@ -141,6 +141,8 @@ pub enum Rule {
     VersioningInCatalogs,
     /// One member does not answer alone if a node in reach has seen more than the registry has.
     LoneReadsHearTheNodes,
+    /// A read does without the joining disk only if a member has settled the version.
+    OnlySettledVersionsSkipTheJoiner,
     /// Lifecycle rules judge ages by the lower median of several clocks.
     ExpiryByClusterTime,
     /// They wait for a day if that has leapt ahead.
@@ -169,7 +171,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 78] = [
+    pub const ALL: [Self; 79] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -236,6 +238,7 @@ impl Rule {
         Self::NullIsNotLifted,
         Self::VersioningInCatalogs,
         Self::LoneReadsHearTheNodes,
+        Self::OnlySettledVersionsSkipTheJoiner,
         Self::ExpiryByClusterTime,
         Self::ExpiryWaitsOutLeaps,
         Self::ExpiryIsConditional,
