@@ -1,8 +1,10 @@
 //! What requests cost in a bucket with versions: calls, flushes and reads of the disks.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use cairn_map::Versioning::{Enabled, Suspended};
+use cairn_map::{Change, Day, Expiration, Lifecycle, LifecycleRule, NoncurrentExpiration, Setting};
 use cairn_store::{Geometry, Handle, Header, Key, Version};
 use futures::future::{join, try_join_all};
 use tokio::time::sleep;
@@ -10,6 +12,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::stage::{SEEK, Stage, body, timed};
 use crate::{Config, Position, VersionId, key};
+
+const DAY: Duration = Duration::from_secs(100);
 
 #[derive(Debug, PartialEq)]
 struct Cost {
@@ -100,7 +104,7 @@ async fn fill(store: &Handle, count: u64, key_of: impl Fn(Version) -> Key) {
 
 /// A stage on which "long" has so many old versions.
 async fn with_history(count: u64) -> Stage {
-    let config = Config { memory_snapshots: false, ..Stage::config() };
+    let config = Config { memory_snapshots: false, lifecycle_day: Day(DAY), ..Stage::config() };
     let geometry = Geometry::new(256 << 20, None);
     let stage = Stage::with_disks(&[geometry; 3], vec![[1, 2, 3]], config).await;
     stage.set_versioning(Enabled).await;
@@ -122,6 +126,52 @@ async fn a_name_with_100_000_versions_costs_what_one_with_two_does() {
     };
     let [long, short] = [cost(&stage, undo("long")).await, cost(&stage, undo("short")).await];
     assert_eq!((long.calls["Scan"], long.reads), (short.calls["Scan"], short.reads));
+}
+
+/// What it takes to expire all but the current versions.
+async fn cost_of_expiry(stage: &Stage, count: u64) -> Cost {
+    let noncurrent = Some(NoncurrentExpiration { days: 1, newer_versions: 0 });
+    let rule = LifecycleRule {
+        current: Some(Expiration::LoneMarkers(true)),
+        noncurrent,
+        ..Default::default()
+    };
+    let setting = Setting::Lifecycle(Lifecycle([rule].into()));
+    sleep(2 * DAY).await;
+    let (cost, took) = timed(cost(stage, async {
+        stage.change(Change::Configure { bucket: stage.bucket.id, setting }).await;
+        while stage.count("expired_versions") < count {
+            sleep(SEEK).await;
+        }
+    }))
+    .await;
+    println!("{count} versions in {took:?}: {cost:?}");
+    cost
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_thousand_versions_of_one_name_expire_with_eight_claims() {
+    let stage = with_history(1000).await;
+    stage.put("long", &body(1, 100)).await.unwrap();
+    (1..=3).for_each(|disk| stage.slow_disk(disk, SEEK / 4));
+    let cost = cost_of_expiry(&stage, 1000).await;
+    // Calls to the proposer's own disk are not counted. Each claim is written, and freed.
+    assert_eq!(cost.calls["Commit"], 2 * (1000 + 8 * 2));
+    assert!(cost.calls["Scan"] <= 2 * 8 && cost.flushes < 3 * 60, "{cost:?}");
+    assert_eq!(stage.get("long").await, Ok(body(1, 100)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_object_and_its_marker_share_a_claim_and_many_claims_share_a_flush() {
+    let stage = with_history(0).await;
+    for name in (0..1000).map(|it| it.to_string()) {
+        stage.put(&name, &body(1, 100)).await.unwrap();
+        stage.client.delete(&stage.bucket, &name).await.unwrap();
+    }
+    (1..=3).for_each(|disk| stage.slow_disk(disk, SEEK / 4));
+    let cost = cost_of_expiry(&stage, 2000).await;
+    assert_eq!((cost.calls["Commit"], cost.reads), (2 * 4 * 1000, 0));
+    assert!(cost.flushes < 3 * 100, "{cost:?}");
 }
 
 /// `docs/sizing.md` has the figure.

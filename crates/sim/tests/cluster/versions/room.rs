@@ -53,25 +53,39 @@ fn a_removed_bucket_that_has_come_back_in_doubt_can_be_emptied_of_versions_and_r
     });
 }
 
+impl Stage {
+    /// Gives their ids, from the newest down.
+    pub(super) async fn fill_with_versions(&self) -> Vec<VersionId> {
+        for node in [A, B, C] {
+            fill(self, node, 60_000).await;
+        }
+        let client = self.client(WRITER);
+        while client.put(KEY, 3000).await.is_ok() {}
+        assert_eq!(client.put(KEY, 3000).await, Err(Error::Full));
+        let ids = self.listed().await.expect("full disks are read");
+        assert!(ids.len() > 3, "only {} fitted", ids.len());
+        ids
+    }
+
+    /// One more of those must fit.
+    pub(super) async fn demand_room(&self) -> Played {
+        let client = self.client(WRITER);
+        until_nothing(async || client.put(KEY, 3000).await.err().map(|it| it.to_string())).await?;
+        for node in [A, B, C] {
+            unfill(self, node).await;
+        }
+        Ok(())
+    }
+}
+
 #[test]
 fn on_disks_that_versions_have_filled_a_delete_by_id_makes_room_again() {
     holds_once_enabled(async |stage| {
-        for node in [A, B, C] {
-            fill(&stage, node, 60_000).await;
-        }
-        let client = stage.client(WRITER);
-        while client.put(KEY, 3000).await.is_ok() {}
-        assert_eq!(client.put(KEY, 3000).await, Err(Error::Full));
-        let ids = stage.listed().await.expect("full disks are read");
-        assert!(ids.len() > 3, "only {} fitted", ids.len());
+        let ids = stage.fill_with_versions().await;
         for &id in ids[1..].iter().rev() {
             stage.erase(id).await;
         }
         assert_eq!(stage.listed().await, Ok(vec![ids[0]]));
-        until_nothing(async || client.put(KEY, 3000).await.err().map(|it| it.to_string())).await?;
-        for node in [A, B, C] {
-            unfill(&stage, node).await;
-        }
-        Ok(())
+        stage.demand_room().await
     });
 }

@@ -79,3 +79,16 @@ fn a_rule_gives_uploads_a_shorter_or_a_longer_life_than_the_clusters_own() {
         Ok(())
     });
 }
+
+#[test]
+fn a_trash_bin_that_has_filled_the_disks_makes_room_again() {
+    holds_with(
+        with_short_days,
+        enabled(async |stage| {
+            let ids = stage.fill_with_versions().await;
+            stage.set_rules([trash_bin(1, 0)]).await;
+            stage.until_left(&ids[..1]).await?;
+            stage.demand_room().await
+        }),
+    );
+}
