@@ -114,7 +114,8 @@ impl Expiries {
         let has_lapsed = |it: &Stored| first_lapse(world, &it.register).is_some();
         let covers = |it: &Stored| {
             due_beneath(it).is_some_and(|due| due <= deleted)
-                && (!world.stacks.was_deleted(null, it.info.version_id, deleted) || has_lapsed(it))
+                && (!world.stacks.was_deleted(null, it.info.version_id, it.flushed..deleted)
+                    || has_lapsed(it))
         };
         let is_uncovered = |it: &Stored| {
             it.info.version_id != VersionId::Null

@@ -5,6 +5,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -144,9 +145,11 @@ impl Stacks {
         self.has_request(null, |it| is_delete_of(it, id) && time(it.start) <= by)
     }
 
-    /// Whether that had been acknowledged.
-    pub(super) fn was_deleted(&self, null: &Key, id: VersionId, by: Duration) -> bool {
-        self.has_request(null, |it| is_delete_of(it, id) && was_done(it, by))
+    /// Whether such a delete began and was acknowledged within `span`.
+    pub(super) fn was_deleted(&self, null: &Key, id: VersionId, span: Range<Duration>) -> bool {
+        self.has_request(null, |it| {
+            is_delete_of(it, id) && span.contains(&time(it.start)) && was_done(it, span.end)
+        })
     }
 
     /// Whether an answer had named the version.
