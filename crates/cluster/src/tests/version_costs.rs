@@ -150,14 +150,14 @@ async fn cost_of_expiry(stage: &Stage, count: u64) -> Cost {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_thousand_versions_of_one_name_expire_with_eight_claims() {
+async fn a_thousand_versions_of_one_name_expire_with_as_many_to_a_claim_as_fit_in_a_window() {
     let stage = with_history(1000).await;
     stage.put("long", &body(1, 100)).await.unwrap();
     (1..=3).for_each(|disk| stage.slow_disk(disk, SEEK / 4));
     let cost = cost_of_expiry(&stage, 1000).await;
     // Calls to the proposer's own disk are not counted. Each claim is written, and freed.
-    assert_eq!(cost.calls["Commit"], 2 * (1000 + 8 * 2));
-    assert!(cost.calls["Scan"] <= 2 * 8 && cost.flushes < 3 * 60, "{cost:?}");
+    assert_eq!(cost.calls["Commit"], 2 * (1000 + 25 * 2));
+    assert!(cost.calls["Scan"] <= 2 * 25 && cost.flushes < 3 * 6 * 25, "{cost:?}");
     assert_eq!(stage.get("long").await, Ok(body(1, 100)));
 }
 
