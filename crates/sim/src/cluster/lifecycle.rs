@@ -6,7 +6,7 @@ use std::rc::Rc;
 use cairn_cluster::ObjectInfo;
 use cairn_map::{Day, Expiration, Filter, LifecycleRule, NoncurrentExpiration};
 
-use super::machinery::{dice, executor, trace};
+use super::machinery::{DAWN_MS, dice, executor, trace};
 use super::{Layout, World, ms, until_nothing};
 use crate::Violation;
 
@@ -90,7 +90,10 @@ impl World {
 
 /// A version that is bound to fall due.
 fn overdue(rules: &[LifecycleRule], names: &BTreeMap<String, Vec<ObjectInfo>>) -> Option<String> {
-    names.iter().find_map(|(name, versions)| {
+    let now_ms = DAWN_MS + executor::now().as_millis() as u64;
+    // Of two clocks that differ, the later dates a write.
+    let is_dated_ahead = |it: &ObjectInfo| it.attributes.modified_ms > now_ms;
+    names.iter().filter(|it| !it.1.iter().any(is_dated_ahead)).find_map(|(name, versions)| {
         let is_doomed = |&(at, version): &(usize, &ObjectInfo)| {
             let newer = versions[..at].iter().skip(1).filter(|it| !it.is_marker()).count();
             let mut rules = rules.iter().filter(|it| {

@@ -26,8 +26,11 @@ use crate::cluster::{Value, World, ms};
 #[derive(Default)]
 pub struct Expiries {
     rules: RefCell<BTreeSet<LifecycleRule>>,
-    entered: RefCell<BTreeSet<(Key, Position, Duration, bool)>>,
+    entered: RefCell<BTreeSet<Entered>>,
 }
+
+/// A name, and the other arguments of [`Expiries::enter`].
+type Entered = (Key, Position, Duration, Option<usize>);
 
 /// A version that some drive has flushed.
 struct Stored {
@@ -38,8 +41,8 @@ struct Stored {
     flushed: Duration,
     /// When a drive first had a tombstone in its place. Unknown for a null version.
     deleted: Option<Duration>,
-    /// Whether a conditional delete may have been written over it.
-    may_be_hidden: bool,
+    /// The conditional deletes that may have been written over it, and when each was first flushed.
+    covered_by: Vec<(Position, Duration)>,
 }
 
 /// One name's, from the oldest up.
@@ -97,32 +100,41 @@ impl Expiries {
         let days = rules.iter().filter_map(|it| Some(it.noncurrent?.days)).min();
         let due_beneath = |newer: &Stored| Some(newer.written + day * days?);
         // A request that is never answered makes the checks slow, so only those are entered that left a trace.
-        let may_be_hidden = version.may_be_hidden || !world.layout.has_versions;
-        if let Some(due) = as_current.filter(|_| may_be_hidden && !info.is_marker()) {
-            self.enter(world, version, due, false);
+        let has_lapsed = |it: &Stored| first_lapse(world, &it.register).is_some();
+        let surely_exists = |it: &Stored, named_by, at| {
+            it.info.version_id != VersionId::Null
+                && it.deleted.is_none_or(|it| it > at)
+                && world.stacks.was_named(null, it.info.version_id, named_by)
+                && !has_lapsed(it)
+        };
+        if let Some(due) = as_current.filter(|_| !info.is_marker()) {
+            let may_be_its_expiry = |&&(delete, at): &&(Position, Duration)| {
+                let is_between = |it: &Stored| {
+                    key::position(&it.register, it.info.version) < delete
+                        && surely_exists(it, at, at)
+                };
+                due <= at && !above.iter().any(is_between)
+            };
+            let traces = version.covered_by.iter().filter(may_be_its_expiry).count();
+            let count = if world.layout.has_versions { traces } else { 1 };
+            (0..count).for_each(|nth| self.enter(world, version, due, Some(nth)));
         }
         let as_lone = as_current.filter(|_| info.is_marker());
         let due = above.iter().filter_map(due_beneath).chain(as_lone).min();
         let deleted =
             version.deleted.or((info.version_id == VersionId::Null).then_some(Duration::ZERO));
         if let Some((due, deleted)) = due.zip(deleted) {
-            self.enter(world, version, due.max(deleted), true);
+            self.enter(world, version, due.max(deleted), None);
         }
 
         let is_ours = |&at: &Duration| !world.stacks.was_delete_sent(null, info.version_id, at);
         let Some(deleted) = version.deleted.filter(is_ours) else { return Ok(()) };
-        let has_lapsed = |it: &Stored| first_lapse(world, &it.register).is_some();
         let covers = |it: &Stored| {
             due_beneath(it).is_some_and(|due| due <= deleted)
                 && (!world.stacks.was_deleted(null, it.info.version_id, it.flushed..deleted)
                     || has_lapsed(it))
         };
-        let is_uncovered = |it: &Stored| {
-            it.info.version_id != VersionId::Null
-                && it.deleted.is_none_or(|it| it > deleted)
-                && world.stacks.was_named(null, it.info.version_id, version.flushed)
-                && !has_lapsed(it)
-        };
+        let is_uncovered = |it: &Stored| surely_exists(it, version.flushed, deleted);
         let was_due = above.iter().any(covers)
             || (as_lone.is_some_and(|due| due <= deleted) && !below.iter().any(is_uncovered));
         let id = model_id(info.version_id);
@@ -133,17 +145,21 @@ impl Expiries {
         })
     }
 
-    /// Enters a delete of `version`, by its id or as the current one.
-    fn enter(&self, world: &World, version: &Stored, due: Duration, is_by_id: bool) {
+    /// Enters a delete of `version`, by its id or for the nth time as the current one.
+    fn enter(&self, world: &World, version: &Stored, due: Duration, as_current: Option<usize>) {
+        let is_by_id = as_current.is_none();
         let Stored { register, info, .. } = version;
         let (null, position) = (key::null_of(register), key::position(register, info.version));
-        if !self.entered.borrow_mut().insert((null.clone(), position, due, is_by_id)) {
+        if !self.entered.borrow_mut().insert((null.clone(), position, due, as_current)) {
             return;
         }
         let (start, model) = (due.as_micros() as u64, model_version(info));
         if !world.layout.has_versions {
             let delete = Action::DeleteIf(Condition::Is(Value::of(info).id), Outcome::Unknown);
-            return (!is_by_id).then(|| world.history.allow(&null, start, delete)).unwrap_or(());
+            if !is_by_id {
+                world.history.allow(&null, start, delete);
+            }
+            return;
         }
         let line = Line::of_an_expiry(start);
         line.describe(Some(match is_by_id {
@@ -173,7 +189,7 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
         it.bucket == world.bucket.id && matches!(it.kind, Kind::Object | Kind::Version)
     };
     let mut names = BTreeMap::<Key, Versions>::new();
-    let mut conditional_deletes = BTreeSet::new();
+    let mut conditional_deletes = BTreeMap::new();
     for state in states {
         for (register, stat) in
             state.in_use().entries.iter().filter(|it| Parsed::of(it.0).is_some_and(is_version))
@@ -182,9 +198,11 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
                 (key::version_id(register), key::position(register, stat.version));
             let is_delete =
                 ObjectInfo::of(stat).map_or(version_id == VersionId::Null, |it| it.is_marker());
-            conditional_deletes.extend(
-                (is_delete && position.step > 0).then(|| (key::null_of(register), position)),
-            );
+            if is_delete && position.step > 0 {
+                conditional_deletes
+                    .entry((key::null_of(register), position))
+                    .or_insert(state.since);
+            }
             let versions = names.entry(key::null_of(register)).or_default();
             let Some(info) = ObjectInfo::of(stat).map(|it| ObjectInfo { version_id, ..it }) else {
                 let deleted = versions.get_mut(&position).filter(|_| version_id != VersionId::Null);
@@ -205,19 +223,21 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
                     written,
                     flushed: state.since,
                     deleted: None,
-                    may_be_hidden: false,
+                    covered_by: Vec::new(),
                 }
             });
         }
     }
-    for (null, delete) in conditional_deletes {
+    for ((null, delete), flushed) in conditional_deletes {
         let versions = names.entry(null).or_default();
         let is_base =
             |it: &Position| Position { step: it.step + 1, nonce: delete.nonce, ..*it } == delete;
         // After a change of mode, or above a tombstone, its position does not tell what it has read.
         let is_known = versions.keys().any(is_base);
         for (position, version) in versions.range_mut(..delete) {
-            version.may_be_hidden |= is_base(position) || !is_known;
+            version
+                .covered_by
+                .extend((is_base(position) || !is_known).then_some((delete, flushed)));
         }
     }
     names
