@@ -97,6 +97,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [What the fixes cost together](what-the-fixes-cost.md) | On `thumbnails` and `archive`, nothing that shows above the noise of a shared machine. |
 | [The main number on real processes](the-main-number-on-real-processes.md) | A full hard disk holds 35 operations a second, not the simulated 50. Later fixes cost about 8% on `thumbnails`. |
 | [Measuring full disks](measuring-full-disks.md) | Disks are held at a true 85%. The new layout keeps the limits at 142 with the write cache off, and at 120 with it on. 160 held at first, and missed in one later run of three. |
+| [No cliff](no-cliff.md) | An overload of hard disks outlived its cause, as large requests timed out and came again. Each disk now sheds by itself. No change to the elevator reached 180. |
 | [Which tuning pays](which-tuning-pays.md) | The overload detector stays whole, and the throttle on copies loses its control loop. A rebuild on hard disks misses the latency limits. |
 | [A drive's mechanics](a-drives-mechanics.md) | With a realistic model, full disks keep the limits at 50 to 70 operations a second, and not at the target of 142. |
 | [Room for large bodies](room-for-large-bodies.md) | In a model, giving large bodies small extents of their own cuts the bytes moved from 2.6 to 0.3. Not built. |
@@ -115,9 +116,12 @@ Only the first three entries were measured with the present rules for safety, or
 | [Many objects and many disks](many-objects-and-many-disks.md) | 50 million objects were served nearly as fast as one million. |
 | [Scaling out](scaling-out.md) | 150 machines served the target rate, and 1,000 nodes ran. A node among 150 had only 43% of its throughput among 6. |
 | [The new elevator on real processes](hard-disks-on-real-processes.md) | It collapsed at first, for want of room. Collection now hurries sooner, and the cache saves gets over a quarter of their seeks. A learnt commit deadline lost. |
+| [A read cache on flash](a-read-cache-on-flash.md) | A ring of checksummed copies with 20 bytes of memory for each, and not `foyer`. Weighing size is nearly all of the gain. |
 | [Large bodies in small extents](bodies-in-small-extents.md) | With a band they hold 142 on full disks, in simulation. |
 | [Small extents on small disks](small-extents-on-small-disks.md) | A watermark made a disk of 8 GiB move 1.0 bytes for each byte put. It now moves 0.4, in simulation. |
 | [An elevator with deadlines](an-elevator-with-deadlines.md) | With those it holds 160 on three seeds, and missed 142 on one, in simulation. |
+| [A get that does without the joining disk](a-get-without-the-joiner.md) | It asks the members whether they have settled the version. In a simulated rebuild the p99 of gets fell from 74 to 41 ms. |
+| [Rebuilds within the limits](rebuilds-within-the-limits.md) | Copies are paced by garbage collection. Twelve full disks keep the limits at 142, and 13.6 TB take 2.6 hours among 1,800, in simulation. |
 
 ## Checking
 
@@ -162,6 +166,10 @@ Only the first three entries were measured with the present rules for safety, or
 | [A cluster that is never restored](a-power-cut-needs-no-operator.md) | An operator can vouch beforehand, and the cluster then starts with most nodes. etcd's Raft index shows a restored snapshot. |
 | [One copy stays readable](one-copy-stays-readable.md) | A member with no mark answers alone, once the registry confirms it. Disks learn from their peers what is committed, and not from the floor. |
 | [Attacking reads from one copy](attacking-lone-reads.md) | Nodes in reach are heard, one node checks etcd for all, and a setting chooses errors. |
+| [A survivor that crashes](a-survivor-that-crashes.md) | It cannot serve, as a restore looks the same. |
+| [An outage does not lean on etcd](an-outage-does-not-lean-on-etcd.md) | Requests share paced reads, and a late call has its member of etcd probed. |
+| [Seals in a large cluster](seals-in-a-large-cluster.md) | One change for each disk, recorded at times that all nodes share. |
+| [A vote for a full disk](a-vote-for-a-full-disk.md) | After a crash it votes again and stays behind, if neither peer has a mark. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
 | [Three rare seeds](three-rare-seeds.md) | One was the store's fault, one the oracle's and one the checker's. |

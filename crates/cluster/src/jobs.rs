@@ -61,6 +61,7 @@ pub enum JobState {
 pub(crate) enum Blocker {
     CopyThrottle,
     CopyMemory,
+    Gc,
     CpuThrottle,
     ScrubRate,
     Index,
@@ -84,6 +85,7 @@ impl Blocker {
         match self {
             Self::CopyThrottle => "the copy throttle, which yields to clients".into(),
             Self::CopyMemory => "memory for copies".into(),
+            Self::Gc => "garbage collection, which makes room for the copies".into(),
             Self::CpuThrottle => "the CPU throttle, which yields to clients".into(),
             Self::ScrubRate => "the limit on the scrub's rate".into(),
             Self::ExpiryRate => "the pause between batches of expiries".into(),

@@ -114,6 +114,19 @@ impl Map {
         }
     }
 
+    pub(super) fn regain_vote(
+        &mut self,
+        id: DiskId,
+        began: Epoch,
+        partitions: &[PartitionId],
+    ) -> Applied {
+        let mut fit = partitions.to_vec();
+        fit.retain(|&it| self.may_vote_while_behind(it, id, began));
+        require(!fit.is_empty(), Refusal::Overtaken)?;
+        fit.into_iter().for_each(|it| self.disk_mut(id).unsynced.remove(it));
+        Ok(())
+    }
+
     pub(super) fn forgot(
         &mut self,
         id: DiskId,
@@ -154,6 +167,13 @@ impl Map {
             partition.fenced_at = now;
         });
         Ok(())
+    }
+
+    pub(super) fn seal_idle(&mut self, disk: DiskId, since: Epoch) -> Applied {
+        require(since < self.epoch, Refusal::Overtaken)?;
+        let seals = self.idle_since(self.live_disk(disk)?, since);
+        require(!seals.is_empty(), Refusal::AlreadySo)?;
+        seals.into_iter().try_for_each(|(id, seal)| self.seal(id, seal))
     }
 
     fn restamp(&mut self, id: DiskId, stamp: u64) {

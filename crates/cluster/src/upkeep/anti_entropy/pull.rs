@@ -215,6 +215,13 @@ impl Pull<'_> {
         // A link writes only metadata, for which a window is ample.
         let size_bytes = if is_linked { node.config.window_bytes } else { stat.size_bytes() };
         let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
+        if joining && size_bytes > 0 && replica.store.seeks() {
+            // What cannot fit is refused at once, so that the move soon goes to another disk.
+            drop(self.claim_room(size_bytes, joining)?);
+            let slack_bytes = || replica.store.slack_bytes();
+            let turn = self.disk.intake.wait(&*node.env.runtime, size_bytes, slack_bytes);
+            self.job.wait(Blocker::Gc, turn).await;
+        }
         let _room = (size_bytes > 0).then(|| self.claim_room(size_bytes, joining)).transpose()?;
         let turn =
             replica.throttle_copy(node, Direction::In, size_bytes.min(node.config.window_bytes));

@@ -4,6 +4,7 @@
 //!
 //! `cargo run --release --bin hard-disks -- --workload archive --full 10 --phase 142x30`
 
+mod clones;
 mod load;
 mod report;
 
@@ -25,6 +26,7 @@ use clap::Parser;
 use futures::future::join;
 use rand::SeedableRng;
 
+use self::clones::Clones;
 use self::load::{Load, Random};
 use self::report::Reading;
 
@@ -80,6 +82,9 @@ struct Args {
     /// All caches together, as a share of the live bytes, each object counted once
     #[arg(long, default_value_t = 2.0)]
     cache_percent: f64,
+    /// The same for the caches on flash
+    #[arg(long, default_value_t = 0.0)]
+    flash_percent: f64,
     /// First replace this share of the objects, as fast as the disks allow
     #[arg(long, default_value_t = 0)]
     age_percent: u64,
@@ -101,9 +106,15 @@ struct Args {
     /// Or let one of its disks fail for good
     #[arg(long, value_name = "PHASE")]
     fail_in: Option<usize>,
-    /// Give that disk so many more gigabytes to be rebuilt, where all are too many to fill
-    #[arg(long, default_value_t = 0)]
-    failed_disk_gb: u64,
+    /// Fill and age only that disk, and copy its image to the others, where all are too many to fill
+    #[arg(long, requires_all = ["fail_in", "full"])]
+    cloned: bool,
+    /// Give up a put that fails, as `cairn bench` does. Otherwise a later put has its size
+    #[arg(long)]
+    no_retries: bool,
+    /// Restart every node before this phase, which empties the caches
+    #[arg(long, value_name = "PHASE")]
+    restart_before: Option<usize>,
     /// End a kill, a pause or slowness as this phase begins
     #[arg(long, value_name = "PHASE")]
     mend_in: Option<usize>,
@@ -127,7 +138,12 @@ impl Args {
 
     /// What the disks could hold, each object counted once.
     fn room_bytes(&self) -> u64 {
-        u64::from(self.nodes) * self.disks as u64 * self.disk_bytes() / COPIES
+        self.used_disks() * self.disk_bytes() / COPIES
+    }
+
+    /// How many disks' worth of objects and requests the clients have.
+    fn used_disks(&self) -> u64 {
+        if self.cloned { COPIES } else { u64::from(self.nodes) * self.disks as u64 }
     }
 
     /// The share of the objects that is replaced before the first phase.
@@ -150,15 +166,24 @@ fn main() {
 async fn run(mut args: Args) -> Result<(), Violation> {
     let random = &mut Random::seed_from_u64(args.seed);
     let wanted_bytes = args.full.map(|percent| args.room_bytes() * percent / 100);
-    let sizes = load::first_sizes(&args.workload, wanted_bytes, random);
+    let mut sizes = load::first_sizes(&args.workload, wanted_bytes, random);
     let live_bytes = sizes.iter().sum();
     args.workload.objects = sizes.len() as u64;
     let world = World::found(layout(&args, live_bytes)).await?;
     let doors = args.nodes - u32::from(args.kill_in.or(args.pause_in).or(args.slow_in).is_some());
     let load = Rc::new(Load::new(world.clone(), &args.workload, doors));
-    load.fill(sizes).await;
-    load.age((args.workload.objects as f64 * args.age(live_bytes)) as u64, random).await;
-    load.fill_one(victims(&args, &world)[0], args.failed_disk_gb * 1_000_000_000, random).await;
+    let clones = args.cloned.then(|| {
+        Clones::new(world.clone(), victims(&args, &world)[0], args.workload.sampler(), sizes.len())
+    });
+    if let Some(clones) = &clones {
+        clones.fill(&mut sizes, args.age(live_bytes), random).await;
+        load.adopt(clones.names.clone(), sizes);
+        clones.rate.set(args.phases[0].0);
+        executor::spawn(clones.clone().keep_loading(Random::from_rng(random)));
+    } else {
+        load.fill(sizes).await;
+        load.age((args.workload.objects as f64 * args.age(live_bytes)) as u64, random).await;
+    }
     // Filling at full speed leaves some disks behind.
     if let Err(Violation(trouble)) = world.until_whole().await {
         println!("not whole: {trouble}");
@@ -170,14 +195,29 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         keep_a_trash_bin(&world).await;
     }
     for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
+        load.retries.set(!args.no_retries);
+        if args.restart_before == Some(nth) {
+            restart(&world).await?;
+        }
         strike(&args, &world, nth);
         let duration = Duration::from_secs(seconds);
-        let total_rate = f64::from(rate * args.nodes) * args.disks as f64;
+        let total_rate = f64::from(rate) * args.used_disks() as f64;
+        clones.iter().for_each(|clones| clones.rate.set(rate));
         let ((), readings) =
             join(load.offer(total_rate, duration, random), watch(&world, duration)).await;
         println!("{rate} operations a second a disk for {seconds} s");
         load.take_latencies().print();
         report::print_disks(&world, args.disk_bytes(), &readings);
+        clones.iter().for_each(|clones| clones.print_disks());
+    }
+    Ok(())
+}
+
+async fn restart(world: &Rc<World>) -> Result<(), Violation> {
+    for machine in world.machines() {
+        machine.crash(Crash::Process);
+        machine.start();
+        world.until_whole().await?;
     }
     Ok(())
 }
@@ -271,7 +311,7 @@ async fn time_the_rebuild(world: Rc<World>, lost: Vec<DiskId>) {
 }
 
 fn layout(args: &Args, live_bytes: u64) -> Layout {
-    let cache_bytes = live_bytes as f64 * args.cache_percent / 100.0 / f64::from(args.nodes);
+    let share = |percent: f64| (live_bytes as f64 * percent / 100.0 / f64::from(args.nodes)) as u64;
     let mut geometry = match args.like_16tb {
         true => Geometry::scale_model(),
         false => Geometry::new(args.disk_bytes(), None),
@@ -281,11 +321,12 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
         drives: args.disks,
         geometry,
         timing: if args.write_cache == "on" { Timing::Hdd } else { Timing::HddWriteThrough },
-        config: Config { cache_bytes: cache_bytes as u64, ..Config::default() },
+        flash_bytes: share(args.flash_percent),
+        config: Config { cache_bytes: share(args.cache_percent), ..Config::default() },
         upkeep: Upkeep {
             first_nodes: args.nodes as usize,
             rebuild_after: Duration::from_secs(args.rebuild_after_seconds),
-            scrub_every: if args.no_scrub { NEVER } else { Duration::from_secs(1) },
+            scrub_every: if args.no_scrub || args.cloned { NEVER } else { Duration::from_secs(1) },
             first_scrub_after: NEVER,
             scrub_bytes_per_second: Some(8 << 20),
             ..Upkeep::default()
@@ -293,6 +334,8 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
         ..Layout::plain(args.nodes)
     };
     layout.weather.delay = Duration::from_micros(400);
+    // Clones are opened just before they are measured.
+    layout.store.rotational = args.cloned;
     if let Some(seconds) = args.trash_day_seconds {
         layout.config.lifecycle_day = Day(Duration::from_secs(seconds));
     }

@@ -1,5 +1,6 @@
 //! Gets, puts, conditional writes and listings, when their steps race or are cut short.
 
+pub mod abandoned_puts;
 pub mod answered_writes;
 pub mod conditions;
 pub mod counterexamples;
