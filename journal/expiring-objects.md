@@ -37,3 +37,44 @@ Twelve `Rule`s each have a scene in `versions/lifecycle/` that fails without it.
 `cairn-sim lifecycle` expires objects under the usual faults, with one wrong clock at most. The oracle enters each expiry that the true time allows as a request that is never answered, so the usual checks refuse any other.
 It also reads from the drives whether each expired version had an old enough one above it. Its first form entered too many requests, and took minutes over one run in a hundred. It also took a delete of an earlier
 null version for one of the present one, and so raised false alarms in about one run of 200.
+
+In its first 1,500 runs it found one fault of the product: a claim with 40 versions was too large for the simulator's extents, and was tried for ever. A claim now fits in a window.
+Two more were the oracle's: an object may expire twice, and may be dated ahead. The next 1,500 fresh seeds passed. One fixed seed failed in a hand-over, in a run in which nothing expired.
+
+### ceph/s3-tests
+
+Of the 50 lifecycle tests, 32 pass, 3 fail, and 15 skip themselves for want of other storage classes. 29 pass with a day of 10 s. Three tests of `x-amz-expiration` need the real day, as Cairn gives the true date.
+
+| Fails | Why |
+|---|---|
+| `expiration_tags2`, `expiration_versioned_tags2` | Their filter has an `And` beside another prefix and tag. Amazon allows one of those, and the suite marks both as failing there. |
+| `transition_set_invalid_date` | It wants 400 for a transition's date. Every transition gets 501. |
+| `delete_marker_expiration`, among the tests of versioning | The marker expires. The test then wants `x-amz-delete-marker: false`, where Amazon's documents leave the header out. |
+
+## What it costs
+
+`hard-disks --workload archive --nodes 6 --disks 1 --like-16tb --age-turnovers 1.5`, in simulated time, at 142 operations a second a disk, of which 21 replace or delete an object. One run each.
+
+| Bucket | Full | Versions and markers expired, a second a disk | p99 of first byte / put, ms | Commits a second a disk |
+|---|---|--:|---|--:|
+| Unversioned | 85% | | 30 to 34 / 82 to 85 | 21 |
+| `--full 80 --trash-day-seconds 20` | 83% | 42, which is all | 30 / 83 | 21 |
+| `--full 65 --trash-day-seconds 120`, during a pass | 80 to 82% | 85 to 104 | 32 to 38 / 85 to 90 | 20 |
+| The same, between passes | 81 to 86% | 0 | 29 to 38 / 82 to 92 | 20 |
+
+So a pass runs at over twice the peak rate of deletes, and a day's takes ten to twelve hours. It adds no seek, as its records ride in flushes that the puts need anyway.
+With `--full 75` and that longer day I had left too little room: the disks reached 95%, puts were refused, and afterwards their p99 was up to 1.6 s. Expiry went on, and made room.
+
+Counts from `tests/version_costs.rs`, on disks of 10 ms. 1,000 deleted objects take 1,000 claims, no read, and 65 flushes of each disk. 1,000 versions of one name took 8 claims and 40 flushes, and about 5 s with the rests.
+
+On three real processes with disks in memory, a development build and a machine with a load of 200, 1,000 names with two versions expired in 3 s, and 30,000 in 81 s. Each took 1.6 to 1.8 ms of processor time on all nodes together, where
+a plain delete took 0.3. At the peak that is 0.4 of a core for each node.
+
+**Not measured:** what the batch size, the sorting by partition and the rest each gain by themselves; nodes with twelve disks; clients' peak rate on flash during a pass; and disks aged for longer, whose garbage collection works harder.
+
+## What is left
+
+- A client's batch of deletes by id still takes a claim for each version, and from the newest down is quadratic. A get under many tombstones is still slow. Expiry depends on neither.
+- A failed put that shows up days late brings its old date. The version beneath it then counts as noncurrent from that date.
+- If rules give one name's versions different ages, the newest of the long-lived may stay too long, as the versions above it keep going.
+- A partition whose proposer changes during the day may wait for the next pass.
