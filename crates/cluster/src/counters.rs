@@ -61,6 +61,9 @@ events! {
     FlashCopiedByte "flash_copied_bytes" "Of those, bytes of entries that it had already, and kept",
     LoneRead "lone_reads" "Reads and rounds of listings that one replica answered without a quorum",
     Expiry "expired_uploads" "Abandoned multipart uploads removed",
+    ExpiredObject "expired_objects" "Current objects that lifecycle rules have deleted",
+    ExpiredVersion "expired_versions" "Old versions and markers that lifecycle rules have deleted",
+    WithdrawnExpiry "withdrawn_expiries" "Interrupted expiries dropped as their rules had changed",
 }
 
 #[derive(Debug)]

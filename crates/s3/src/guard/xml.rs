@@ -12,21 +12,48 @@ const MAX_DEPTH: usize = 16;
 type Container = (&'static str, &'static [&'static str]);
 
 /// The roots and the lists. `s3s` skips all else in them, and so would leave a part that is
-/// misspelled out of its object.
-const CONTAINERS: [Container; 9] = [
+/// misspelled out of its object. In a lifecycle rule it skips text, and would apply `<Filter>a/</Filter>` to all.
+const CONTAINERS: [Container; 13] = [
     ("AccessControlList", &["Grant"]),
     ("AccessControlPolicy", &["AccessControlList", "Owner"]),
+    ("And", &["ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
     ("CORSConfiguration", &["CORSRule"]),
     ("CompleteMultipartUpload", &["Part"]),
     ("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint"]),
     ("Delete", &["Object", "Quiet"]),
+    ("Filter", &["And", "ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
+    ("LifecycleConfiguration", &["Rule"]),
+    (
+        "Rule",
+        &[
+            "AbortIncompleteMultipartUpload",
+            "Expiration",
+            "Filter",
+            "ID",
+            "NoncurrentVersionExpiration",
+            "NoncurrentVersionTransition",
+            "Prefix",
+            "Status",
+            "Transition",
+        ],
+    ),
     ("TagSet", &["Tag"]),
     ("Tagging", &["TagSet"]),
     ("VersioningConfiguration", &["MfaDelete", "Status"]),
 ];
 
 /// `s3s` reads only their leading digits, and so would take `5e3` for 5.
-const NUMBERS: [&str; 3] = ["MaxAgeSeconds", "PartNumber", "Size"];
+const NUMBERS: [&str; 9] = [
+    "Days",
+    "DaysAfterInitiation",
+    "MaxAgeSeconds",
+    "NewerNoncurrentVersions",
+    "NoncurrentDays",
+    "ObjectSizeGreaterThan",
+    "ObjectSizeLessThan",
+    "PartNumber",
+    "Size",
+];
 
 /// Amazon's SDKs have given a list of parts either name, and `s3s` knows only one. A tag may end
 /// with a space, so the new name takes the old one's room.
