@@ -36,6 +36,8 @@ that passed all its tests could still lose data.
 | [Catching up](catching-up.md) | A round lists the latest writes of both sides first, so that its cost follows what was missed. |
 | [Healthy disks left behind](healthy-disks-left-behind.md) | A streamed put no longer drops a disk merely for being marked behind, which had kept it so. **Later** busy hard disks were [marked behind again](what-safety-costs.md#healthy-disks-that-are-recorded-as-behind), for a reason not yet known. |
 | [Placement](placement.md) | A table that is kept even by apportionment, and not a hash. The worst disk is within 1.4% of its share. |
+| [Sharing node triples](sharing-node-triples.md) | Three of 150 nodes lost at once lose data with a chance of 1%, not 11%. Such a loss is that much larger. |
+| [Moving seats before a disk is full](moving-seats-before-a-disk-is-full.md) | A disk over 93% full gives seats to those that stay within 90%. |
 | [The registry](registry.md) | A digest is chained through the map's changes, and each node keeps one watch open on etcd. |
 | [When the registry forgets](when-the-registry-forgets.md) | The first node to notice a restored registry ends its log. The race that this left was **later** [closed](two-histories.md). |
 | [Histories that have both written](histories-that-both-wrote.md) | Each disk keeps a timeline. One whose partition another history has written to stays closed until an operator chooses. |
@@ -71,6 +73,7 @@ that passed all its tests could still lose data.
 | [Ignoring what S3 ignores](ignoring-what-s3-ignores.md) | The guard now refuses only what S3 would do, and conditions, checksums, locks and encryption. Ceph's s3-tests went from 1 to 240 of 249. |
 | [Attacking the front door](attacking-the-front-door.md) | An independent check of the new guard, date marks and tags on buckets. An outage, a wrong answer and five misread requests, all mended. |
 | [Versioning through S3](versioning-through-s3.md) | Only an owner destroys an old version, and old versions are never public. A check of rights in the frontend alone lost a race with suspending. |
+| [Expiring objects](expiring-objects.md) | An index proposes, and a claim checks that nothing has changed. One claim deletes many versions, and a batch of claims shares its flushes. Removing a rule takes a fence. |
 | [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
 | [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |
 | [Who gives way](who-gives-way.md) | When a port runs short, it closes the connections that have waited longest and whose owners hold most. **Later** requests were made to wait for that memory, and read buffers were charged. |
@@ -171,7 +174,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [A vote for a full disk](a-vote-for-a-full-disk.md) | After a crash it votes again and stays behind, if neither peer has a mark. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
-| [Three rare seeds](three-rare-seeds.md) | One was the store's fault, one the oracle's and one the checker's. |
+| [Rare seeds](three-rare-seeds.md) | One was the store's fault, and the others those of its checkers. |
 | [Setting up, and the console](setting-up-and-the-console.md) | `--set` edits files in place, certificates follow their files, and the node decides what is red. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
 | [Attacking cold starts and upgrades](attacking-cold-starts-and-upgrades.md) | No answer was wrong. A node that missed the end of `--never-restored` still read by it, and is now fenced. |

@@ -275,6 +275,7 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::NeverRestored { promised: false }
         | Command::Scrub
         | Command::CreateKey { .. }
+        | Command::CreateBucket { .. }
         | Command::Grant { .. }
         | Command::ImportKey { .. }
         | Command::SetPublic { .. }
