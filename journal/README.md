@@ -118,7 +118,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Many objects and many disks](many-objects-and-many-disks.md) | 50 million objects were served nearly as fast as one million. |
 | [Scaling out](scaling-out.md) | 150 machines served the target rate, and 1,000 nodes ran. A node among 150 had only 43% of its throughput among 6. |
 | [The new elevator on real processes](hard-disks-on-real-processes.md) | It collapsed at first, for want of room. Collection now hurries sooner, and the cache saves gets over a quarter of their seeks. A learnt commit deadline lost. |
-| [A read cache on flash](a-read-cache-on-flash.md) | A ring of checksummed copies with 20 bytes of memory for each, and not `foyer`. Weighing size is nearly all of the gain. |
+| [A read cache on flash](a-read-cache-on-flash.md) | A ring of checksummed copies with 20 bytes of memory for each, and not `foyer`. With 8% it held 240 operations a second in two runs of three. Writes are then the bottleneck. |
 | [Large bodies in small extents](bodies-in-small-extents.md) | With a band they hold 142 on full disks, in simulation. |
 | [Small extents on small disks](small-extents-on-small-disks.md) | A watermark made a disk of 8 GiB move 1.0 bytes for each byte put. It now moves 0.4, in simulation. |
 | [An elevator with deadlines](an-elevator-with-deadlines.md) | With those it holds 160 on three seeds, and missed 142 on one, in simulation. |

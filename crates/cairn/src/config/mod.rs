@@ -87,7 +87,8 @@ pub struct Storage {
     pub cache_size: Option<ByteSize>,
     /// Serves most gets from copies on flash, and so spares hard disks their seeks. Off by default,
     /// as only the operator knows how much flash there is. Set it if the disks are hard disks.
-    /// `journal/a-read-cache-on-flash.md` has what it gains.
+    /// With 8% of the data, a full disk held 240 operations a second in two runs of three, and with
+    /// only 2% in memory it missed 200 in all: `journal/a-read-cache-on-flash.md`.
     #[serde(deserialize_with = "some_capacity")]
     pub flash_cache_size: Option<ByteSize>,
     pub flash_cache_dir: Option<PathBuf>,
