@@ -73,6 +73,7 @@ that passed all its tests could still lose data.
 | [Ignoring what S3 ignores](ignoring-what-s3-ignores.md) | The guard now refuses only what S3 would do, and conditions, checksums, locks and encryption. Ceph's s3-tests went from 1 to 240 of 249. |
 | [Attacking the front door](attacking-the-front-door.md) | An independent check of the new guard, date marks and tags on buckets. An outage, a wrong answer and five misread requests, all mended. |
 | [Versioning through S3](versioning-through-s3.md) | Only an owner destroys an old version, and old versions are never public. A check of rights in the frontend alone lost a race with suspending. |
+| [Expiring objects](expiring-objects.md) | An index proposes, and a claim checks that nothing has changed. One claim deletes many versions, and a batch of claims shares its flushes. Removing a rule takes a fence. |
 | [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
 | [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |
 | [Who gives way](who-gives-way.md) | When a port runs short, it closes the connections that have waited longest and whose owners hold most. **Later** requests were made to wait for that memory, and read buffers were charged. |
@@ -117,7 +118,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Many objects and many disks](many-objects-and-many-disks.md) | 50 million objects were served nearly as fast as one million. |
 | [Scaling out](scaling-out.md) | 150 machines served the target rate, and 1,000 nodes ran. A node among 150 had only 43% of its throughput among 6. |
 | [The new elevator on real processes](hard-disks-on-real-processes.md) | It collapsed at first, for want of room. Collection now hurries sooner, and the cache saves gets over a quarter of their seeks. A learnt commit deadline lost. |
-| [A read cache on flash](a-read-cache-on-flash.md) | A ring of checksummed copies with 20 bytes of memory for each, and not `foyer`. Weighing size is nearly all of the gain. |
+| [A read cache on flash](a-read-cache-on-flash.md) | A ring of checksummed copies with 20 bytes of memory for each, and not `foyer`. With 8% it held 240 operations a second in two runs of three. Writes are then the bottleneck. |
 | [Large bodies in small extents](bodies-in-small-extents.md) | With a band they hold 142 on full disks, in simulation. |
 | [Small extents on small disks](small-extents-on-small-disks.md) | A watermark made a disk of 8 GiB move 1.0 bytes for each byte put. It now moves 0.4, in simulation. |
 | [An elevator with deadlines](an-elevator-with-deadlines.md) | With those it holds 160 on three seeds, and missed 142 on one, in simulation. |
@@ -174,7 +175,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [A vote for a full disk](a-vote-for-a-full-disk.md) | After a crash it votes again and stays behind, if neither peer has a mark. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
-| [Three rare seeds](three-rare-seeds.md) | One was the store's fault, one the oracle's and one the checker's. |
+| [Rare seeds](three-rare-seeds.md) | One was the store's fault, and the others those of its checkers. |
 | [Setting up, and the console](setting-up-and-the-console.md) | `--set` edits files in place, certificates follow their files, and the node decides what is red. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
 | [Attacking cold starts and upgrades](attacking-cold-starts-and-upgrades.md) | No answer was wrong. A node that missed the end of `--never-restored` still read by it, and is now fenced. |

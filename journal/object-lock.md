@@ -37,6 +37,7 @@ Other scenes show that locks also need `Claims`, `ConfirmedClaims`, `SettleBefor
 - **`x-cairn-lift-legal-hold`.** Turning a hold off rewrites the version, which fails if it has no good copy, is disputed, or its disks are full. It could then never be deleted. The header does both in one claim, and gives an owner no new power.
   S3's bypass header does not do that, as tools send it with every delete.
 - **A writer may extend the lock of an old version by its id**, though it may not tag one. Backup tools renew their locks so.
+- **Lifecycle rules** get their tombstones from the same function as clients' deletes, and the guard is in that. They bypass nothing.
 - **`Content-MD5` is not demanded** with a lock, as it is by S3.
 - No command of the operator removes a bucket or a version, so none needed a guard.
 

@@ -19,6 +19,13 @@ pub struct ObjectLock {
     pub legal_hold: Option<bool>,
 }
 
+impl ObjectLock {
+    /// Whether it keeps its version at that time.
+    pub fn binds_at(self, now_ms: u64) -> bool {
+        self.legal_hold == Some(true) || self.retention.is_some_and(|it| now_ms < it.until_ms)
+    }
+}
+
 /// Keeps a version until a date.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {

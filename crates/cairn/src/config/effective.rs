@@ -88,6 +88,7 @@ fn settings(config: &Config) -> Vec<(String, Option<Value>)> {
         ("cluster.scrub_every", time(upkeep.scrub_every)),
         ("cluster.scrub_rate", cluster.scrub_rate.and_then(|it| size(it.0))),
         ("cluster.upload_lifetime", time(data_path.upload_lifetime)),
+        ("cluster.lifecycle_day", time(data_path.lifecycle_day.0)),
         ("cluster.memory_snapshots", plain(data_path.memory_snapshots)),
         ("cluster.lone_reads", plain(data_path.lone_reads)),
         ("cluster.get_latency_limit", time(data_path.latency_limits.get)),

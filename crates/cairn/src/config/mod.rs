@@ -87,7 +87,8 @@ pub struct Storage {
     pub cache_size: Option<ByteSize>,
     /// Serves most gets from copies on flash, and so spares hard disks their seeks. Off by default,
     /// as only the operator knows how much flash there is. Set it if the disks are hard disks.
-    /// `journal/a-read-cache-on-flash.md` has what it gains.
+    /// With 8% of the data, a full disk held 240 operations a second in two runs of three, and with
+    /// only 2% in memory it missed 200 in all: `journal/a-read-cache-on-flash.md`.
     #[serde(deserialize_with = "some_capacity")]
     pub flash_cache_size: Option<ByteSize>,
     pub flash_cache_dir: Option<PathBuf>,
@@ -136,6 +137,9 @@ pub struct Cluster {
     pub scrub_every: Option<Duration>,
     #[serde(deserialize_with = "some_duration")]
     pub upload_lifetime: Option<Duration>,
+    /// A short one is off by default: see [`cairn_cluster::Config::lifecycle_day`].
+    #[serde(deserialize_with = "some_duration")]
+    pub lifecycle_day: Option<Duration>,
     /// Off by default: see [`Upkeep::scrub_bytes_per_second`].
     #[serde(deserialize_with = "some_capacity")]
     pub scrub_rate: Option<ByteSize>,
@@ -286,7 +290,10 @@ impl Config {
         set(&mut config.lone_reads, self.cluster.lone_reads);
         set(&mut config.upload_lifetime, self.cluster.upload_lifetime);
         set(&mut config.max_level, self.cluster.max_level);
-        config.sweep_every = config.sweep_every.min(config.upload_lifetime);
+        set(&mut config.lifecycle_day.0, self.cluster.lifecycle_day);
+        config.decode_tags = cairn_s3::decode_tags;
+        config.sweep_every =
+            config.sweep_every.min(config.upload_lifetime).min(config.lifecycle_day.0);
         config
     }
 
@@ -454,6 +461,7 @@ impl Cluster {
             ("seal_every", self.seal_every),
             ("scrub_every", self.scrub_every),
             ("upload_lifetime", self.upload_lifetime),
+            ("lifecycle_day", self.lifecycle_day),
         ];
         let sensible = Duration::from_secs(1)..Duration::from_secs(100 * 365 * 24 * 3600);
         for (name, time) in times {

@@ -94,7 +94,10 @@ impl Operations {
             self.coordinator.create_locked_upload(permit.bucket(), &input.key, record, lock);
         let id = create.await.or_s3_error()?;
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
+        let (abort_date, abort_rule_id) = self.abort_date(bucket, &input.key, id).unzip();
         Ok(S3Response::new(CreateMultipartUploadOutput {
+            abort_date,
+            abort_rule_id,
             bucket: Some(input.bucket),
             key: Some(input.key),
             upload_id: Some(id.to_string()),
@@ -144,7 +147,11 @@ impl Operations {
             part
         });
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
+        let (abort_date, abort_rule_id) =
+            self.abort_date(&upload.bucket, upload.key, upload.id).unzip();
         Ok(S3Response::new(ListPartsOutput {
+            abort_date,
+            abort_rule_id,
             parts: Some(parts.collect()),
             bucket: Some(input.bucket),
             key: Some(input.key),
