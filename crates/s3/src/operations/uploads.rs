@@ -94,7 +94,7 @@ impl Operations {
             self.coordinator.create_locked_upload(permit.bucket(), &input.key, record, lock);
         let id = create.await.or_s3_error()?;
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
-        let (abort_date, abort_rule_id) = self.abort_date(bucket, &input.key, id).unzip();
+        let (abort_date, abort_rule_id) = self.abort_date(permit.bucket(), &input.key, id).unzip();
         Ok(S3Response::new(CreateMultipartUploadOutput {
             abort_date,
             abort_rule_id,
