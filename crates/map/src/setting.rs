@@ -9,7 +9,7 @@ use std::mem::replace;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Lifecycle, Privilege, Versioning};
+use crate::{BucketId, Lifecycle, Privilege, Public, Versioning};
 
 /// One setting, with a value.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,34 +24,6 @@ pub enum Setting {
     Versioning(Versioning),
     /// See [`Settings::lifecycle`].
     Lifecycle(Lifecycle),
-}
-
-/// What anybody may do with a bucket, even without a key.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Public {
-    /// Nothing.
-    #[default]
-    No,
-    /// Get the objects whose names they know.
-    Unlisted,
-    /// List them too.
-    Listed,
-}
-
-/// From whether its ACL is `public-read`.
-impl From<bool> for Public {
-    fn from(public_read: bool) -> Self {
-        if public_read { Self::Listed } else { Self::No }
-    }
-}
-
-impl std::str::FromStr for Public {
-    type Err = serde::de::value::Error;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        Self::deserialize(serde::de::value::StrDeserializer::new(text))
-    }
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
