@@ -123,7 +123,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Small extents on small disks](small-extents-on-small-disks.md) | A watermark made a disk of 8 GiB move 1.0 bytes for each byte put. It now moves 0.4, in simulation. |
 | [An elevator with deadlines](an-elevator-with-deadlines.md) | With those it holds 160 on three seeds, and missed 142 on one, in simulation. |
 | [A get that does without the joining disk](a-get-without-the-joiner.md) | It asks the members whether they have settled the version. In a simulated rebuild the p99 of gets fell from 74 to 41 ms. |
-| [Rebuilds within the limits](rebuilds-within-the-limits.md) | Copies are paced by garbage collection. Twelve full disks keep the limits at 142, and 13.6 TB take 2.6 hours among 1,800, in simulation. |
+| [Rebuilds within the limits](rebuilds-within-the-limits.md) | Copies are paced by garbage collection. In simulation twelve disks keep the limits at 142 from 78% full, but from 85% puts miss in two runs of three. 13.6 TB take 2.6 hours among 1,800. |
 
 ## Checking
 

@@ -1,7 +1,7 @@
 # Rebuilds within the limits
 
 No rebuild had been measured on [the new layout](bodies-in-small-extents.md) and [elevator](an-elevator-with-deadlines.md). **Every figure here is from simulated time**, which has flattered gets by up to 10 ms on this layout, and puts by a few.
-Latencies are the p99 of gets and puts in ms, and a miss of 50/100 is bold. A memory cache of 8% stands in for a cache on flash.
+Latencies are the p99 of gets and puts in ms, and a miss of 50/100 is bold. A memory cache of 8% stands in for a cache on flash, unless said.
 
 ## Twelve full disks at the peak
 
@@ -58,6 +58,23 @@ The first command, with one phase of 40 s from the failure on. The two builds do
 
 **At 85% such a rebuild cannot finish.** A disk of 4 GiB can store 92.5% of its size, and a rebuild stops at 95% of that. Eleven disks would need 92.7%, so about half of the data stays at two copies.
 One object can be 3% of such a disk, and so single disks fill up and refuse puts. That happened on healthy clusters too, on seeds 2 and 3.
+
+From 78% full the rebuild did finish, in 100 s and with no failed request. Its three phases of 40 s gave 34/90, 29/84 and 27/81, on seed 1.
+
+### With shedding, and the real cache on flash
+
+Both were merged afterwards. With shedding alone, seed 2 gave 34/89 at 142, and 8 requests were refused as overload. **At 200 a rebuild misses:** 48/277 on seed 1, with 25 refused, where the healthy cluster had 33/87.
+
+These are of 5270789b, with `--cache-percent 0.5 --flash-percent 8` and 40 s at 142. Gets take about 30 ms more of each second than with the stand-in.
+
+| | Seed 1 | Seed 2 | Seed 3 | Puts that got "full" |
+|---|---|---|---|--:|
+| 85% full, a node dies | 31/86 | | | 0 |
+| 85% full, a rebuild | 36/95 | **36/376** | **36/305** | 0, 4, 33 |
+| 78% full, a rebuild | 36/89 | 36/93 | 36/89 | 0 |
+
+**So at 85% puts miss in two runs of three.** Those had 377 and 632 restarts for a new epoch, against 227. The cause was not traced.
+A guess: a disk that is too full for a put is marked behind again and again. Or a long object, once it has waited its turns, comes at full speed, and one can be as large as all free extents. Pacing each window would mend the second.
 
 ## 13.6 TB among 1,800 disks
 
