@@ -39,6 +39,7 @@ mod shedding;
 mod signing;
 mod tags;
 mod text;
+mod xml_answer;
 
 pub use access_log::AccessLog;
 pub use clients::{Clients, Connection, Limits};

@@ -20,8 +20,8 @@ use super::policy::Policy;
 use super::query::Query;
 use super::{Guard, Head, now_s, sigv4};
 use crate::clients::Connection;
-use crate::operations::xml_answer_in;
 use crate::signing::SigningKey;
+use crate::xml_answer::xml_answer_in;
 use crate::{payload, text};
 
 /// The header, parameter or field that carries a token.

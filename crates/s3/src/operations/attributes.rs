@@ -14,13 +14,14 @@ use s3s::xml::SerializeContent;
 use s3s::{HttpResponse, S3Result, s3_error};
 
 use super::Operations;
-use super::direct::{ObjectRequest, xml_answer};
+use super::direct::ObjectRequest;
 use super::list::page_size;
 use super::versioning::{add_id, id_of_read};
 use crate::checksum::{self, Checksum, checksum_fields};
 use crate::metadata::{ObjectRecord, Record};
 use crate::parts::Layout;
 use crate::text;
+use crate::xml_answer::xml_answer;
 
 impl Operations {
     pub(super) async fn get_object_attributes(

@@ -7,20 +7,15 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use hyper::StatusCode;
-use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Parts;
 use percent_encoding::percent_decode_str;
 use s3s::path::check_key;
-use s3s::xml::{SerResult, Serializer};
 use s3s::{Body, HttpResponse, S3Result, s3_error};
 
 use super::Operations;
 use super::versioning::{Place, address};
 use crate::clients::Connection;
 use crate::guard::{Operation, Permit};
-use crate::text;
-
-const XML_NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";
 
 /// An admitted request for one object.
 pub struct ObjectRequest<'a> {
@@ -91,27 +86,4 @@ impl Operations {
         }
         Ok(Some(response))
     }
-}
-
-/// An answer of one element, which `write` fills.
-pub fn xml_answer(
-    name: &str,
-    write: impl FnOnce(&mut Serializer<&mut Vec<u8>>) -> SerResult,
-) -> HttpResponse {
-    xml_answer_in(XML_NAMESPACE, name, write)
-}
-
-/// The same, for another service than S3.
-pub fn xml_answer_in(
-    namespace: &str,
-    name: &str,
-    write: impl FnOnce(&mut Serializer<&mut Vec<u8>>) -> SerResult,
-) -> HttpResponse {
-    let mut bytes = Vec::new();
-    let mut xml = Serializer::new(&mut bytes);
-    let written = xml.decl().and_then(|()| xml.element_with_ns(name, namespace, write));
-    written.expect("XML can be written into memory");
-    let mut response = HttpResponse::new(bytes.into());
-    response.headers_mut().insert(CONTENT_TYPE, text::XML_TYPE);
-    response
 }

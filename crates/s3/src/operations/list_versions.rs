@@ -8,12 +8,13 @@ use s3s::dto::*;
 use s3s::xml::{SerResult, SerializeContent, Serializer};
 use s3s::{HttpResponse, S3Result, s3_error};
 
-use super::direct::{parameter, xml_answer};
+use super::direct::parameter;
 use super::list::Page;
 use super::{Operations, owner};
 use crate::error::OrS3Error;
 use crate::guard::Permit;
 use crate::text;
+use crate::xml_answer::xml_answer;
 
 impl Operations {
     pub(super) async fn list_object_versions(

@@ -34,7 +34,6 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 pub use self::buckets::is_valid_bucket_name;
-pub use self::direct::xml_answer_in;
 pub use self::map_changes::Pacer;
 pub use self::tagging::decode_tags;
 use crate::Config;

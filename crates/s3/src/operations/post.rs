@@ -5,9 +5,10 @@ use hyper::header::{ETAG, LOCATION};
 use s3s::{Body, HttpResponse, S3Result};
 
 use super::Operations;
-use super::direct::{ObjectRequest, xml_answer};
+use super::direct::ObjectRequest;
 use crate::guard::{BucketUrl, Success};
 use crate::text::{self, encode_component};
+use crate::xml_answer::xml_answer;
 
 impl Operations {
     pub(super) async fn post_object(&self, request: ObjectRequest<'_>) -> S3Result<HttpResponse> {
