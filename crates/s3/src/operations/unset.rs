@@ -7,9 +7,9 @@ use quick_xml::Reader;
 use quick_xml::events::Event;
 use s3s::{Body, HttpResponse, S3Result};
 
-use super::direct::xml_answer;
 use crate::error::unlisted;
 use crate::guard::{Subresource, Unset};
+use crate::xml_answer::xml_answer;
 
 /// Answers a get, a put or a delete of one. `xml` is the request's body.
 pub fn answer(request: &Parts, xml: &[u8]) -> S3Result<HttpResponse> {
