@@ -176,6 +176,8 @@ Only the first three entries were measured with the present rules for safety, or
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
 | [Rare seeds](three-rare-seeds.md) | One was the store's fault, and the others those of its checkers. |
 | [Setting up, and the console](setting-up-and-the-console.md) | `--set` edits files in place, certificates follow their files, and the node decides what is red. |
+| [Passes over the whole index](passes-over-the-index.md) | Digests are kept in checkpoints, and tombstones are sought in the newest runs. |
+| [One call to each node](one-call-a-node.md) | Listings and DeleteObjects share calls, and a grouped bucket asks only some disks for more. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
 | [Attacking cold starts and upgrades](attacking-cold-starts-and-upgrades.md) | No answer was wrong. A node that missed the end of `--never-restored` still read by it, and is now fenced. |
 | [Reading the late changes](reading-the-late-changes.md) | Typed notes, the shared flush, the last fixes and the changed tests were read, and not run. No defect was found. |

@@ -209,7 +209,7 @@ Seven promises that the list lacks held when they were tried on 70c47bb, and hav
 [long object]: bugs/no-room-to-replace-a-long-object.md
 [lease]: bugs/tags-starve-a-copy.md
 [slow reader]: bugs/a-slow-reader-is-cut-off.md
-[slow listing]: bugs/a-listing-takes-a-round-for-each-stale-key.md#what-is-left
+[slow listing]: bugs/a-listing-takes-a-round-for-each-stale-key.md#reading-each-key-singly
 [deletes that free nothing]: bugs/deletes-of-absent-keys-fill-the-headroom.md#deletes-that-free-nothing
 [false repeat]: bugs/a-repeated-completion-has-unchecked-claims.md#what-is-left
 [shed puts]: bugs/shed-puts-empty-the-table.md

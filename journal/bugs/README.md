@@ -134,7 +134,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A full disk cannot take a long copy that only replaces as many bytes](no-room-to-replace-a-long-object.md) | **partly fixed** |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
-| [After a node returns, a listing with a delimiter is silent for minutes](a-listing-takes-a-round-for-each-stale-key.md) | **partly fixed** |
+| [After a node returns, a listing with a delimiter is silent for minutes](a-listing-takes-a-round-for-each-stale-key.md) | fixed |
 | [With `--tls`, a node that has moved keeps the certificate for its old address](a-moved-node-keeps-its-certificate.md) | fixed |
 | [A large completion on tight disks, just after a node has died, leaves every put and the abort with 507](a-completion-wedges-tight-disks.md) | fixed |
 | [A flood of downloads or copies takes a node over its memory for clients](a-flood-of-downloads-overshoots.md) | fixed |

@@ -1,6 +1,6 @@
 # After a node returns, a listing with a delimiter is silent for minutes
 
-Kind: hang or crash. Status: partly fixed. Found by: a tester.
+Kind: hang or crash. Status: fixed. Found by: a tester.
 
 **How it showed.** A folder of 250,000 objects was deleted while one node was down. Once that node was back, a listing of the parent through another node took 97 s, against 2 s before. The answer was right.
 
@@ -13,7 +13,8 @@ The first fix did that only to the end of the one prefix. A second tester then d
 
 **Cost.** The round after a stale object may fetch keys that it does not need.
 
-## What is left
+## Reading each key singly
 
-Each stale key is still read and repaired singly, 16 at a time, as in a listing with no delimiter. So the first listing takes longer the more the disk has missed: 43 s for those 200,000 folders, on a busy machine. What it has repaired stays so, and a retry is quicker.
-A read may not show a write until each member has it or is on record as behind, and that rule was left alone. Test: `known_issue_a_listing_reads_each_stale_key_singly`.
+Each stale key was still read and repaired singly, 16 at a time, as in a listing with no delimiter. So the first listing took longer the more the disk had missed: 43 s for those 200,000 folders, on a busy machine.
+A read may not show a write until each member has it or is on record as behind, and that rule was left alone. The disk now [copies a page's tombstones at once](../one-call-a-node.md).
+Objects that it lacks are still read singly, but those fill the answer, and so end the listing. Test: `a_listing_does_not_read_each_stale_key_singly`.
