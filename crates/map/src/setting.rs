@@ -9,7 +9,7 @@ use std::mem::replace;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Lifecycle, Privilege, Public, Versioning};
+use crate::{BucketId, BucketLock, Lifecycle, Privilege, Public, Versioning};
 
 /// One setting, with a value.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub enum Setting {
     Versioning(Versioning),
     /// See [`Settings::lifecycle`].
     Lifecycle(Lifecycle),
+    /// See [`Settings::lock`].
+    Lock(Option<BucketLock>),
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
@@ -41,7 +43,7 @@ impl Setting {
     pub fn after_restore(&self) -> AfterRestore {
         match self {
             Self::PublicRead(_) | Self::Cors(_) | Self::Lifecycle(_) => AfterRestore::Off,
-            Self::Tags(_) | Self::Versioning(_) => AfterRestore::Kept,
+            Self::Tags(_) | Self::Versioning(_) | Self::Lock(_) => AfterRestore::Kept,
         }
     }
 
@@ -53,6 +55,7 @@ impl Setting {
             Self::Tags(_) => Privilege::Tags(bucket),
             Self::Versioning(_) => Privilege::Versioning(bucket),
             Self::Lifecycle(_) => Privilege::Lifecycle(bucket),
+            Self::Lock(_) => Privilege::Lock(bucket),
         }
     }
 
@@ -64,7 +67,7 @@ impl Setting {
     /// How much of the map its value takes.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::PublicRead(_) | Self::Versioning(_) => 0,
+            Self::PublicRead(_) | Self::Versioning(_) | Self::Lock(_) => 0,
             Self::Cors(bytes) | Self::Tags(bytes) => bytes.len(),
             Self::Lifecycle(rules) => rules.size_bytes(),
         }
@@ -87,18 +90,24 @@ pub struct Settings {
     pub versioning: Versioning,
     /// What is to expire, and when.
     pub lifecycle: Lifecycle,
+    /// Whether its versions can be locked against deletes.
+    ///
+    /// Off by default, as in S3: it cannot be undone, and any writer can then make data undeletable.
+    /// Turn it on for what must outlast a stolen owner's key. See `journal/object-lock.md`.
+    pub lock: Option<BucketLock>,
 }
 
 impl Settings {
     /// Each setting, whether it is on or off.
     pub fn all(&self) -> impl Iterator<Item = Setting> + use<> {
-        let Self { public_read, cors, tags, versioning, lifecycle } = self.clone();
+        let Self { public_read, cors, tags, versioning, lifecycle, lock } = self.clone();
         [
             Setting::PublicRead(public_read),
             Setting::Cors(cors),
             Setting::Tags(tags),
             Setting::Versioning(versioning),
             Setting::Lifecycle(lifecycle),
+            Setting::Lock(lock),
         ]
         .into_iter()
     }
@@ -111,6 +120,7 @@ impl Settings {
             Setting::Tags(it) => Setting::Tags(replace(&mut self.tags, it)),
             Setting::Versioning(it) => Setting::Versioning(replace(&mut self.versioning, it)),
             Setting::Lifecycle(it) => Setting::Lifecycle(replace(&mut self.lifecycle, it)),
+            Setting::Lock(it) => Setting::Lock(replace(&mut self.lock, it)),
         }
     }
 

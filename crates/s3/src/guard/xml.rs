@@ -13,7 +13,7 @@ type Container = (&'static str, &'static [&'static str]);
 
 /// The roots and the lists. `s3s` skips all else in them, and so would leave a part that is
 /// misspelled out of its object. In a lifecycle rule it skips text, and would apply `<Filter>a/</Filter>` to all.
-const CONTAINERS: [Container; 13] = [
+const CONTAINERS: [Container; 16] = [
     ("AccessControlList", &["Grant"]),
     ("AccessControlPolicy", &["AccessControlList", "Owner"]),
     ("And", &["ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
@@ -22,11 +22,15 @@ const CONTAINERS: [Container; 13] = [
     ("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint"]),
     ("Delete", &["Object", "Quiet"]),
     ("Filter", &["And", "ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
+    ("LegalHold", &["Status"]),
     ("LifecycleConfiguration", &["Rule"]),
+    ("ObjectLockConfiguration", &["ObjectLockEnabled", "Rule"]),
+    ("Retention", &["Mode", "RetainUntilDate"]),
     (
         "Rule",
         &[
             "AbortIncompleteMultipartUpload",
+            "DefaultRetention",
             "Expiration",
             "Filter",
             "ID",
@@ -43,7 +47,7 @@ const CONTAINERS: [Container; 13] = [
 ];
 
 /// `s3s` reads only their leading digits, and so would take `5e3` for 5.
-const NUMBERS: [&str; 9] = [
+const NUMBERS: [&str; 10] = [
     "Days",
     "DaysAfterInitiation",
     "MaxAgeSeconds",
@@ -53,6 +57,7 @@ const NUMBERS: [&str; 9] = [
     "ObjectSizeLessThan",
     "PartNumber",
     "Size",
+    "Years",
 ];
 
 /// Amazon's SDKs have given a list of parts either name, and `s3s` knows only one. A tag may end

@@ -7,6 +7,7 @@
 //! - A get reads whichever register stands highest (`current.rs`).
 //! - All else is a claim on the name (`claims.rs`), which first settles its failed puts (`failed_puts.rs`).
 //! - So is what a lifecycle rule expires (`expire.rs`).
+//! - A delete by id is held to the version's lock (`locks.rs`).
 //! - Listings (`list.rs`) go through the registers name by name (`walk.rs`).
 
 mod claims;
@@ -14,6 +15,7 @@ mod current;
 mod expire;
 mod failed_puts;
 mod list;
+mod locks;
 mod walk;
 
 use std::sync::Arc;

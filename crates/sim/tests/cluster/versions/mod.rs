@@ -3,6 +3,7 @@
 mod failed_puts;
 mod late_disks;
 mod lifecycle;
+mod locks;
 mod losses;
 mod modes;
 mod order;
