@@ -39,7 +39,10 @@ It also reads from the drives whether each expired version had an old enough one
 null version for one of the present one, and so raised false alarms in about one run of 200.
 
 In its first 1,500 runs it found one fault of the product: a claim with 40 versions was too large for the simulator's extents, and was tried for ever. A claim now fits in a window.
-Two more were the oracle's: an object may expire twice, and may be dated ahead. The next 1,500 fresh seeds passed. One fixed seed failed in a hand-over, in a run in which nothing expired.
+Two more were the oracle's: an object may expire twice, and may be dated ahead. The next 1,500 fresh seeds passed.
+
+One fixed seed (29, at 2dacc4fa) failed the older check of last copies, in a run in which nothing expired. A failed delete marker had missed one member, which had no mark. The disks that had it were then wiped or moved off,
+and seconds later that member was marked as behind. The check took that mark to mean that the marker might have been read, though no disk of the partition had ever had it by then. Such a mark no longer counts.
 
 ### ceph/s3-tests
 
