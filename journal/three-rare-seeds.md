@@ -9,6 +9,9 @@ Fixing CI's seeds would have hidden the fault, and was not done.
 | `store` 410474741836940 | A key gave `Unknown`, with no excuse | The oracle's | It counts every extent that a hit runs over |
 | `cluster` 506062479128434, at 46b4e6e8 | A history of versions was too tangled to check | The checker's | It passes over orders that cannot matter |
 | `cluster` 523194906605798, at 2dacc4fa | A settled key was not served from one copy | The oracle's | Its two periods begin when the storm's last stall has ended |
+| `cluster --versions always` 536590448813907 | Two deletes by id each said that they had found one marker | The cluster's | The delete of a disputed marker does not say what it found |
+
+**The marker.** An old disk brought back a marker that had been deleted, and it was rightly disputed, so no read showed it. But its second delete answered with `x-amz-delete-marker: true`.
 
 **The stall.** The storm stalls tasks for up to 2 s. It begins no stall once it is over, but one under way went on through both periods of 300 ms, so that disk settled nothing. A node that is stopped for all of that time was never promised to have settled its keys.
 

@@ -174,7 +174,9 @@ impl Coordinator {
         Box::pin(self.require_room_for_claim(null, purpose, freed_bytes)).await?;
         let (version, claim) = (write.version, Claim { write: Some(write), ..Claim::NOTHING });
         let version = proposer.propose(claim).await?.unwrap_or(version);
-        Ok(found.map(|info| Deletion { version, marker: info.is_marker().then_some(id) }))
+        // One that is disputed was probably deleted before, so the answer must not say that it was there.
+        let was_marker = |info: ObjectInfo| info.is_marker() && !info.version.is_disputed();
+        Ok(found.map(|info| Deletion { version, marker: was_marker(info).then_some(id) }))
     }
 
     /// The tombstone for the version in `finding`, if it needs one. Every delete by id gets it here,

@@ -106,17 +106,33 @@ fn in_a_doubt_only_a_version_that_was_put_since_is_current_and_deleting_it_uncov
 
 #[test]
 fn a_deleted_version_that_returns_from_below_a_forgotten_floor_is_disputed_and_not_skipped() {
+    is_disputed_when_it_returns(async |stage| stage.add().await.id);
+}
+
+/// The history would refuse a second delete that said that it had found it.
+#[test]
+fn so_is_a_deleted_marker_and_no_delete_says_that_it_was_there() {
+    is_disputed_when_it_returns(async |stage| {
+        let writer = stage.client(WRITER);
+        writer.delete(KEY).await.expect("all is well");
+        writer.known_ids(KEY)[1]
+    });
+}
+
+fn is_disputed_when_it_returns(
+    add: impl AsyncFn(&Stage) -> cairn_cluster::VersionId + Copy + Send + Sync + 'static,
+) {
     let with_usual_seals = |layout: &mut Layout| layout.has_versions = true;
-    let scene = async |stage: Stage| {
+    let scene = async move |stage: Stage| {
         stage.add_newcomer().await?;
-        let (older, deleted) = (stage.add().await, stage.add().await);
+        let (older, deleted) = (stage.add().await, add(&stage).await);
         let (folders, replaced) = (folders(&stage).await, stage.disk(A).id);
         stage.machine(A).crash(Crash::Power);
         stage.give_up(A).await?;
         until("A is replaced", || !stage.holders(KEY).contains(&replaced)).await?;
-        stage.erase(deleted.id).await;
+        stage.erase(deleted).await;
         stage.raise_the_floor().await?;
-        let register = key::register(&stage.store_key(KEY), deleted.id);
+        let register = key::register(&stage.store_key(KEY), deleted);
         let lacks_it = |&node: &NodeId| {
             stage.machine(node).drives()[0].contents().autopsy().stat(&register).is_none()
         };
@@ -129,9 +145,9 @@ fn a_deleted_version_that_returns_from_below_a_forgotten_floor_is_disputed_and_n
         stage.order(Operation::AcceptSurvivors).await?;
         stage.until_whole().await?;
         assert_eq!(stage.current().await, Err(Error::PossiblyStale));
-        assert_eq!(stage.by_id(deleted.id).await, Err(Error::PossiblyStale));
+        assert_eq!(stage.by_id(deleted).await, Err(Error::PossiblyStale));
         assert_eq!(stage.by_id(older.id).await, Ok(Some(older.value)));
-        stage.erase(deleted.id).await;
+        stage.erase(deleted).await;
         stage.until_current(Ok(Some(older.value))).await
     };
     holds_with(with_usual_seals, enabled(scene));
