@@ -98,7 +98,8 @@ fn setup_checks_where_the_metrics_are_and_explains_a_cold_start() {
     let relays = Relays::before(&etcd);
     let set_up = |name: &str, options: &[&str]| {
         let folder = tempfile::tempdir().unwrap();
-        std::fs::write(folder.path().join("hosts"), "127.0.0.11\n127.0.0.12\n127.0.0.13").unwrap();
+        std::fs::write(folder.path().join("hosts"), "127.0.0.11 a\n127.0.0.12 b\n127.0.0.13 c")
+            .unwrap();
         let mut command = cairn();
         command.current_dir(folder.path()).args(["setup", "hosts", "--disks", "disk"]);
         command.args([
