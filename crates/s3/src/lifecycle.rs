@@ -143,8 +143,14 @@ fn expiration(xml: dto::LifecycleExpiration) -> S3Result<Expiration> {
             let since_1970 = SystemTime::from(time::OffsetDateTime::from(date))
                 .duration_since(SystemTime::UNIX_EPOCH);
             let midnight = since_1970.ok().filter(|it| it.as_nanos() % Day::REAL.0.as_nanos() == 0);
-            let date = midnight.map(|it| Expiration::Date(it.as_millis() as u64));
-            date.ok_or_else(|| s3_error!(InvalidArgument, "the Date must be a midnight in UTC"))
+            match midnight.map(|it| it.as_millis() as u64) {
+                // An offset from UTC can name a later one, which no answer could show.
+                Some(date_ms @ ..=cairn_cluster::LAST_DATE_MS) => Ok(Expiration::Date(date_ms)),
+                _ => Err(s3_error!(
+                    InvalidArgument,
+                    "the Date must be a midnight in UTC, from 1970 to 9999"
+                )),
+            }
         }
         (None, None, Some(expire)) => Ok(Expiration::LoneMarkers(expire)),
         _ => Err(s3_error!(

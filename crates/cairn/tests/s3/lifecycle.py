@@ -95,11 +95,19 @@ class Rules(LifecycleTest):
         self.assert_fails("InvalidRequest", self.set_rules, *(after(1, str(it), Prefix="x" * 1000) for it in range(200)))
         good = "<Rule><Status>Enabled</Status><Filter><Prefix>a</Prefix></Filter><Expiration><Days>1000</Days></Expiration></Rule>"
         slips = [("1000", "1e3"), ("1000", "1,000"), ("1000", "4294967297"), ("Prefix", "prefix"), ("Filter", "Filters"), ("Rule", "Rules")]
+        slips += [("<Prefix>a</Prefix>", "&#97;"), ("<Prefix>a", '<Prefix is="a">'), ("><Prefix>a</Prefix>", ' Prefix="a">')]
         for slip in slips + [("<Prefix>a</Prefix>", "a"), ("<Prefix>a</Prefix>", "<And>a</And>"), ("<Filter><Prefix>a</Prefix></Filter>", "a")]:
             with self.subTest(slip):
                 xml = f"<LifecycleConfiguration>{good}{good.replace(*slip)}</LifecycleConfiguration>"
                 self.assertIn(b"MalformedXML", Signed("PUT", f"/{self.bucket}?lifecycle", xml.encode()).send().body)
         self.assertEqual(self.rules(), [after(7)])
+
+    def test_a_date_may_have_an_offset_unless_that_takes_it_past_the_year_9999(self):
+        for day, status in (30, 200), (31, 400):
+            expiration = f"<Expiration><Date>9999-12-{day}T23:00:00-01:00</Date></Expiration>"
+            xml = f'<LifecycleConfiguration>&#13;<Rule xmlns=""><Status>Enabled</Status>{expiration}</Rule></LifecycleConfiguration>'
+            self.assertEqual(Signed("PUT", f"/{self.bucket}?lifecycle", xml.encode()).send().status, status)
+            self.assertEqual(self.rules()[0]["Expiration"], {"Date": datetime(9999, 12, 31, tzinfo=timezone.utc)})
 
     def test_only_an_owner_reads_or_changes_them(self):
         self.set_rules(after(7), s3=Key("owner", self.bucket).s3)

@@ -2,6 +2,7 @@
 
 use memchr::memmem;
 use quick_xml::Reader;
+use quick_xml::events::attributes::Attribute;
 use quick_xml::events::{BytesDecl, BytesStart, Event};
 use s3s::{S3Error, S3Result, s3_error};
 
@@ -99,6 +100,14 @@ pub fn check(xml: &[u8]) -> S3Result<()> {
             (Event::Text(text), Some(parent)) if !text.trim_ascii().is_empty() => {
                 return Err(misplaced_in(parent));
             }
+            (Event::GeneralRef(escape), Some(parent))
+                if !matches!(escape.resolve_char_ref(), Ok(Some(' ' | '\t' | '\r' | '\n'))) =>
+            {
+                return Err(misplaced_in(parent));
+            }
+            (Event::Start(start), _) if hides_a_condition(&start) => {
+                return Err(s3_error!(MalformedXML, "write a rule with elements, not attributes"));
+            }
             (Event::Start(_), _) if open.len() == MAX_DEPTH => return Err(malformed()),
             (Event::Start(start), _) => {
                 match NUMBERS.into_iter().find(|name| is_named(&start, name)) {
@@ -129,6 +138,13 @@ fn read_number(reader: &mut Reader<&[u8]>, name: &str) -> S3Result<()> {
         (Ok(Event::Text(text)), Ok(Event::End(_))) if is_whole(text.trim_ascii()) => Ok(()),
         _ => Err(s3_error!(MalformedXML, "{name} must be a whole number")),
     }
+}
+
+/// `s3s` skips attributes, and so would apply a rule with `<Filter Prefix="a/"/>` to all objects.
+fn hides_a_condition(element: &BytesStart<'_>) -> bool {
+    let is_namespace = |it: Attribute<'_>| it.key.as_namespace_binding().is_some();
+    ["And", "Filter", "Prefix", "Rule"].iter().any(|it| is_named(element, it))
+        && !element.attributes().with_checks(false).all(|it| it.is_ok_and(is_namespace))
 }
 
 fn is_named(element: &BytesStart<'_>, name: &str) -> bool {
