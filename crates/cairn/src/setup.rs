@@ -74,7 +74,8 @@ pub struct SetupArgs {
     /// The folder to write, which is then copied to every machine
     #[arg(long, value_name = "D", default_value = "cairn-cluster")]
     out: PathBuf,
-    /// Set anything else in each node's configuration, such as storage.cache_size=16GiB
+    /// Set anything else in each node's configuration, such as storage.cache_size=16GiB.
+    /// {name} stands for the node's name
     #[arg(long, value_name = "NAME=VALUE")]
     set: Vec<Setting>,
 }
@@ -101,9 +102,10 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     let (mut added, mut revised) = (Vec::new(), Vec::new());
     for machine in &machines {
         let file = file_of(machine);
+        let settings = Vec::from_iter(args.set.iter().map(|it| it.for_node(&machine.name)));
         // A file that is there may have been edited since.
         let config = if file.exists() {
-            let (text, config) = revise(&file, &args.set)
+            let (text, config) = revise(&file, &settings)
                 .with_context(|| format!("{} cannot be set up", machine.name))?;
             if let Some(text) = text {
                 revised.push(&*machine.name);
@@ -112,9 +114,10 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             config
         } else {
             let (text, config) = draft(&args, machine, machines.len())
-                .finish(&args.set, &shared)
+                .finish(&settings, &shared)
                 .context("these options do not work")?;
             config.check_zone_beside(&configs)?;
+            check_likeness(&config, &configs)?;
             added.push(&*machine.name);
             files.push((file.clone(), text));
             config
@@ -140,6 +143,9 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         let authority = Authority::provide(&out, &shared)?;
         configs.iter().try_for_each(|config| authority.certify(config))?;
     }
+    for config in configs.iter().filter(|it| revised.contains(&&*it.name)) {
+        bundles::check(&shared, config)?;
+    }
     let founding = founding(&out.join(FOUNDING_FILE))?;
     // Once the cluster exists, an empty registry is a lost one, and must not be founded again.
     let is_new = !out.join(Manifest::FILE).exists();
@@ -163,7 +169,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     }
     Manifest::new(&founding.key, config, nodes)?.save(&out)?;
 
-    warnings::of(&configs).for_each(|warning| eprintln!("Warning: {warning}.\n"));
+    warnings::of(&machines, &configs).for_each(|warning| eprintln!("Warning: {warning}.\n"));
     say_what_is_next(&out, is_new, &added, &revised);
     let out = out.display();
     let (choice, other) = match (is_new, args.never_restored) {
@@ -175,6 +181,22 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     };
     println!("\n{choice}\n\n  cairn admin --cluster {out} never-restored {other}");
     Ok(())
+}
+
+/// Refuses a `new` node that lacks an option which the others were set up with, or got later.
+fn check_likeness(new: &Config, others: &[Config]) -> Result<()> {
+    let check = |what: &str, is_alike: &dyn Fn(&Config) -> bool| {
+        ensure!(
+            others.is_empty() || others.iter().any(is_alike),
+            "{} would differ from the other nodes in {what}; give it the options that they have",
+            new.name
+        );
+        Ok(())
+    };
+    check("--tls", &|it| it.tls.is_some() == new.tls.is_some())?;
+    check("--set s3.region", &|it| it.s3.region == new.s3.region)?;
+    check("--set s3.domain", &|it| it.s3.domain == new.s3.domain)?;
+    check("--set registry.prefix", &|it| it.registry.prefix == new.registry.prefix)
 }
 
 fn say_what_is_next(out: &Path, is_new: bool, added: &[&str], revised: &[&str]) {

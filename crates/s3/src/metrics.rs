@@ -66,7 +66,7 @@ impl Metrics {
         registry.register("refused_changes", help, metrics.refused_changes.clone());
         let help = "Requests that admission control refused. They are not among the others";
         registry.register("shed_requests", help, metrics.shed_requests.clone());
-        let help = "Requests that the access log lacks, as it could not be written in time";
+        let help = "Requests that the access log lacks, as its disk was full or too slow";
         registry.register("dropped_log_lines", help, metrics.dropped_log_lines.clone());
         let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());
         registry.register_with_unit(

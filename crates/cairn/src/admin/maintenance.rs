@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
+use axum::http::StatusCode;
 use cairn_cluster::{Host, Operation};
 use cairn_map::{Map, NodeId};
 use futures::{StreamExt, stream};
@@ -11,6 +12,7 @@ use futures::{StreamExt, stream};
 use super::api::{Nodes, StopVerdict};
 use super::commands::node;
 use super::status::NODES_AT_ONCE;
+use super::{Answer, unavailable};
 use crate::daemon::{AdminCall, Daemon};
 
 /// Data has two copies meanwhile. For longer work, a drain is better.
@@ -38,10 +40,10 @@ pub async fn end(host: &Host, nodes: &Nodes) -> Result<String> {
     Ok(format!("Ended any maintenance of {nodes}."))
 }
 
-pub async fn judge_stop(daemon: &Daemon, nodes: &Nodes) -> Result<StopVerdict> {
-    let host = daemon.host()?;
+pub async fn judge_stop(daemon: &Daemon, nodes: &Nodes) -> Answer<StopVerdict> {
+    let host = daemon.host().map_err(unavailable)?;
     let map = host.node().map();
-    let ids = resolve(&map, nodes)?;
+    let ids = resolve(&map, nodes).map_err(|why| (StatusCode::BAD_REQUEST, format!("{why}\n")))?;
     let ask = |node: cairn_map::Node| async move {
         daemon.send(&node, AdminCall::IsStopping).await.unwrap_or(false).then_some(node.id)
     };

@@ -133,7 +133,7 @@ async fn safe_to_stop(
     State(daemon): Shared,
     Query(nodes): Query<Nodes>,
 ) -> Answer<Json<StopVerdict>> {
-    maintenance::judge_stop(&daemon, &nodes).await.map(Json).map_err(unavailable)
+    maintenance::judge_stop(&daemon, &nodes).await.map(Json)
 }
 
 async fn command(State(daemon): Shared, Json(command): Json<Command>) -> Answer<Json<Done>> {

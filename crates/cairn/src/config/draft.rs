@@ -28,6 +28,20 @@ impl FromStr for Setting {
     }
 }
 
+impl Setting {
+    /// With `node` in place of each `{name}` in its value.
+    pub fn for_node(&self, node: &str) -> Self {
+        fn own(value: &Value, node: &str) -> Value {
+            match value {
+                Value::String(text) => text.replace("{name}", node).into(),
+                Value::Array(all) => Value::Array(all.iter().map(|it| own(it, node)).collect()),
+                other => other.clone(),
+            }
+        }
+        Self { name: self.name.clone(), value: own(&self.value, node) }
+    }
+}
+
 /// What a node would make of `file` with `settings` changed, and its new text if any differs. Its
 /// comments and its other settings stay.
 pub fn revise(file: &Path, settings: &[Setting]) -> Result<(Option<String>, Config)> {

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 
 use crate::config::Config;
 use crate::{secrets, system};
@@ -21,6 +21,14 @@ pub fn write(bundle: &Path, file: &Path, config: &Config) -> Result<()> {
         secrets::write_private(&copy, bytes)?;
     }
     Ok(())
+}
+
+/// Fails if a node names a file in `shared` that is not there, as it could then not start.
+pub fn check(shared: &Path, config: &Config) -> Result<()> {
+    match config.files().find(|it| name_in(shared, it).is_some() && !it.exists()) {
+        Some(file) => bail!("{} would need {}; put it there first", config.name, file.display()),
+        None => Ok(()),
+    }
 }
 
 fn name_in<'a>(folder: &Path, path: &'a Path) -> Option<&'a Path> {

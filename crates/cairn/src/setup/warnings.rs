@@ -4,11 +4,21 @@ use std::collections::BTreeSet;
 
 use cairn_map::REPLICAS;
 
+use super::Machine;
 use crate::config::Config;
 
 /// For a cluster of these nodes.
-pub fn of(nodes: &[Config]) -> impl Iterator<Item = String> {
-    [plain_etcd(nodes), zones(nodes)].into_iter().flatten()
+pub fn of(machines: &[Machine], nodes: &[Config]) -> impl Iterator<Item = String> {
+    [plain_etcd(nodes), unused_zone(machines, nodes).or_else(|| zones(nodes))].into_iter().flatten()
+}
+
+fn unused_zone(machines: &[Machine], nodes: &[Config]) -> Option<String> {
+    let (Machine { name, zone, .. }, _) = (machines.iter().zip(nodes))
+        .find(|(machine, node)| !machine.zone.is_empty() && machine.zone != node.zone)?;
+    Some(format!(
+        "{name} is listed in the zone {zone}, but is not in it, as the list changes no node that \
+         exists. To move a node, set `zone` in its file, such as nodes/{name}.toml, and run this again"
+    ))
 }
 
 fn plain_etcd(nodes: &[Config]) -> Option<String> {

@@ -38,12 +38,31 @@ fn set_changes_the_files_of_a_cluster_that_exists_and_keeps_what_was_written_by_
         ("cluster.rebuild=1h", "unknown field"),
         ("zone.inner=1", "is no setting"),
         ("registry.prefix=/other", "would not find"),
+        ("secret_file=missing", "put it there first"),
+        ("admin_token_file=missing", "put it there first"),
     ] {
         let output = cluster.setup_command(&etcd, &["--set", wrong]).output().unwrap();
         let complaint = succeeded(output).unwrap_err();
         assert!(complaint.contains(cause), "{complaint}");
         assert_eq!(fs::read_to_string(&file).unwrap(), text);
     }
+}
+
+#[test]
+fn a_later_setup_makes_no_odd_node_and_says_what_it_has_not_taken_from_the_list() {
+    let etcd = EtcdCluster::start();
+    let options = ["--tls", "--set", "s3.region=moon", "--set", "access_log_dir=/log/{name}"];
+    let mut cluster = Cluster::set_up_with(&etcd, 3, &options);
+    let hosts = (11..15).map(|host| format!("127.0.0.{host} rack-{host}\n"));
+    fs::write(cluster.folder().join("hosts"), String::from_iter(hosts)).unwrap();
+    for (given, lacking) in [(&options[1..], "--tls"), (&options[..1], "s3.region")] {
+        let complaint = succeeded(cluster.setup_command(&etcd, given).output().unwrap());
+        assert!(complaint.unwrap_err().contains(lacking));
+    }
+    let said = cluster.run_setup(&etcd, &options);
+    assert!(said.contains("n1 is listed in the zone rack-11, but"), "{said}");
+    let shown = check_config(&cluster.folder().join("machines/n4/n4.toml")).unwrap();
+    assert!(["moon", "n4.tls.key", "/log/n4"].iter().all(|it| shown.contains(it)), "{shown}");
 }
 
 #[test]

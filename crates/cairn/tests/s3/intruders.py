@@ -267,13 +267,19 @@ class EveryAdminOperation(Test):
 
     def test_every_path_needs_the_token(self):
         self.assertIn("/v1/commands", self.paths)
+        self.put("key", b"value")
         for path in self.paths:
             target = f"{path}?bucket={self.bucket}&key=key&prefix=&node=n1"
             for method in "GET", "HEAD", "PUT", "POST", "DELETE", "OPTIONS":
                 for authorization in self.credentials:
                     self.assertEqual(ask_admin(method, target, authorization).status, 401, path)
-            self.assertIn(ask_admin("GET", target).status, (404,) if path == "/v1/link" else (200, 405), path)
-        self.assertEqual(self.keys(), [])
+            self.assertIn(ask_admin("GET", target).status, (200, 405), path)
+        self.assertEqual(self.keys(), ["key"])
+        self.assert_holds("key", b"value")
+
+    def test_to_ask_whether_no_node_is_safe_to_stop_is_the_askers_fault(self):
+        for query in "", "node=n9", "zone=", "node=n1&zone=a":
+            self.assertEqual(ask_admin("GET", f"/v1/safe-to-stop?{query}").status, 400, query)
 
     def test_every_command_needs_the_token(self):
         complaint = ask_admin("POST", "/v1/commands", body={"command": "?"}).body.decode()

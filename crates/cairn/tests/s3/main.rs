@@ -118,6 +118,11 @@ fn rights_can_be_narrowed_to_a_prefix_a_time_or_a_policy_and_their_use_is_logged
 }
 
 #[test]
+fn no_odd_request_gets_round_a_prefix_or_a_policy() {
+    run("narrow_attacks.GettingRound", &cluster(&[]));
+}
+
+#[test]
 fn a_key_that_may_write_can_destroy_no_history() {
     run("version_rights.Rights", &cluster(&[]));
 }
@@ -242,7 +247,7 @@ fn the_javascript_sdk_works() {
 }
 
 #[test]
-fn s3s_e2e_passes_but_for_session_tokens() {
+fn s3s_e2e_passes() {
     let path = ("PATH", sdk::s3s_e2e().unwrap().into());
     run_with("other_clients.Conformance", &cluster(&[]), &[path]);
 }

@@ -156,10 +156,10 @@ class JavaScript(ProgramTest):
 
 
 class Conformance(ProgramTest):
-    def test_all_but_assuming_a_role_passes(self):
+    def test_every_case_passes(self):
         report = Path.home() / "report.json"
-        said = self.call("s3s-e2e", "--json", report, status=1, AWS_ENDPOINT_URL=ENDPOINTS[0])
+        said = self.call("s3s-e2e", "--json", report, AWS_ENDPOINT_URL=ENDPOINTS[0])
         suites = json.loads(report.read_text())["suites"]
         cases = [case for suite in suites for it in suite["fixtures"] for case in it["cases"]]
         failed = [case["name"] for case in cases if not case["passed"]]
-        self.assertEqual((len(cases), failed), (18, ["test_assume_role"]), said)
+        self.assertEqual((len(cases), failed), (18, []), said)

@@ -92,6 +92,13 @@ impl Signer {
 }
 
 fn check(signer: Option<&Signer>, right: Right, bucket: &Bucket, usage: &Usage) -> S3Result<()> {
+    // To match a policy with a name of a megabyte would take seconds.
+    if let Subject::Listing(name) | Subject::Object(name) = &usage.subject
+        && !s3s::path::check_key(name)
+        && signer.is_some_and(|it| it.session.is_some())
+    {
+        return Err(from_cluster(Error::KeyTooLong));
+    }
     let least = match usage.subject {
         Subject::Object(_) => Public::Unlisted,
         Subject::Bucket | Subject::Listing(_) => Public::Listed,

@@ -12,6 +12,8 @@ use super::usage::{Subject, Usage};
 
 /// As in AWS. A token holds its policy, and must fit into a request's head.
 const MAX_POLICY_BYTES: usize = 2048;
+/// What follows a `*` may be compared at every place in a name, and a batch has 1,000 names.
+const MAX_FLOATING_BYTES: usize = 256;
 const ARN: &str = "arn:aws:s3:::";
 
 #[derive(Serialize, Deserialize)]
@@ -93,7 +95,16 @@ impl Policy {
         }
         let written: WrittenPolicy = serde_json::from_str(json).map_err(malformed)?;
         let parse = |it| Statement::new(serde_json::from_value(it).map_err(malformed)?);
-        written.statement.into_vec().into_iter().map(parse).collect::<S3Result<_>>().map(Self)
+        let statements: Vec<_> =
+            written.statement.into_vec().into_iter().map(parse).collect::<S3Result<_>>()?;
+        let floating =
+            statements.iter().flat_map(Statement::names).filter_map(|it| it.split_once('*'));
+        if floating.map(|(_, rest)| rest.len()).sum::<usize>() > MAX_FLOATING_BYTES {
+            return Err(malformed(format!(
+                "in all, {MAX_FLOATING_BYTES} bytes of its names may follow a *"
+            )));
+        }
+        Ok(Self(statements))
     }
 
     pub fn allows(&self, bucket: &str, usage: &Usage) -> bool {
@@ -104,10 +115,13 @@ impl Policy {
         };
         let about_it = Vec::from_iter(self.0.iter().filter(|it| it.covers(&resource, prefix)));
         usage.actions.iter().map(|action| action.to_ascii_lowercase()).all(|action| {
-            let has = |effect| {
-                about_it.iter().any(|it| it.effect == effect && is_like(&it.actions, &action))
+            let has = |effect, action: &str| {
+                about_it.iter().any(|it| it.effect == effect && is_like(&it.actions, action))
             };
-            has(Effect::Allow) && !has(Effect::Deny)
+            // Or `?versionId=null` would get round a `Deny` of GetObject.
+            let plain =
+                action.replace("objectversion", "object").replace("bucketversions", "bucket");
+            has(Effect::Allow, &action) && !has(Effect::Deny, &action) && !has(Effect::Deny, &plain)
         })
     }
 }
@@ -128,11 +142,15 @@ impl Statement {
             resources: resources.map(|it| without(ARN, it)).collect::<S3Result<_>>()?,
             conditions: conditions.map(|(how, with)| (how, with.prefix.into_vec())).collect(),
         };
-        let prefixes = statement.conditions.iter().flat_map(|(_, prefixes)| prefixes);
-        match statement.resources.iter().chain(prefixes).any(|it| it.contains("${")) {
-            true => Err(malformed("variables are not implemented; write their values")),
-            false => Ok(statement),
+        if statement.names().any(|it| it.contains("${")) {
+            return Err(malformed("variables are not implemented; write their values"));
         }
+        Ok(statement)
+    }
+
+    /// Its resources and prefixes.
+    fn names(&self) -> impl Iterator<Item = &String> {
+        self.resources.iter().chain(self.conditions.iter().flat_map(|(_, prefixes)| prefixes))
     }
 
     fn covers(&self, resource: &str, prefix: Option<&str>) -> bool {

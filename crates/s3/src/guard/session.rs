@@ -39,6 +39,7 @@ const PARAMETERS: [&str; 6] =
 
 #[derive(Serialize, Deserialize)]
 pub struct Session {
+    /// It comes first, so that it can be read alone.
     parent: String,
     /// The asker's word for whose it is.
     pub name: String,
@@ -111,13 +112,13 @@ impl Guard {
             let key = self.key(id).await?;
             return verify(&key.secret).map(|verified| (Signer { key, session: None }, verified));
         };
+        let invalid = || s3_error!(InvalidToken, "the token does not belong to this access key");
         let bytes = BASE64.decode_to_vec(token).ok().filter(|_| id == id_of(token));
-        let session: Session =
-            (bytes.and_then(|it| postcard::from_bytes(&it).ok())).ok_or_else(|| {
-                s3_error!(InvalidToken, "the token does not belong to this access key")
-            })?;
-        let key = self.key(&session.parent).await?;
+        let bytes = bytes.ok_or_else(invalid)?;
+        let key = self.key(postcard::from_bytes(&bytes).map_err(|_| invalid())?).await?;
         let verified = verify(&secret_of(token, &key))?;
+        // Only now: anybody can write a token, and its policy can take 24 times its length in memory.
+        let session: Session = postcard::from_bytes(&bytes).map_err(|_| invalid())?;
         session.check_time()?;
         Ok((Signer { key, session: Some(Arc::new(session)) }, verified))
     }
