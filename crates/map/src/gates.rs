@@ -141,7 +141,7 @@ impl Privilege {
             | Self::Lifecycle(_)
             | Self::Recovered(_) => Level::FIRST,
             Self::Tags(_) => Level::BUCKET_TAGS,
-            Self::Versioning(_) => Level::FIRST,
+            Self::Versioning(_) | Self::Lock(_) => Level::FIRST,
         }
     }
 }

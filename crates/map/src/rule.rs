@@ -167,11 +167,21 @@ pub enum Rule {
     LifecycleBarrier,
     /// An interrupted expiry is not finished once its rules have been replaced.
     WithdrawnExpiriesAreDropped,
+    /// A delete by id judges the lock that it finds under its ballot, and not one from before.
+    LocksAreReadUnderTheClaim,
+    /// A lock is written even if the version has it already, which ends any failed request to lift it.
+    UnchangedLocksAreWritten,
+    /// A retention has ended only once several clocks say so.
+    RetentionByClusterTime,
+    /// A change of a bucket's lock begins an epoch in every partition, as one of its versioning does.
+    BucketLocksFence,
+    /// The versioning of a bucket with a lock is enabled, whatever is asked or recalled.
+    LocksKeepVersioning,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 79] = [
+    pub const ALL: [Self; 84] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -251,5 +261,10 @@ impl Rule {
         Self::ExpiryChecksItsRules,
         Self::LifecycleBarrier,
         Self::WithdrawnExpiriesAreDropped,
+        Self::LocksAreReadUnderTheClaim,
+        Self::UnchangedLocksAreWritten,
+        Self::RetentionByClusterTime,
+        Self::BucketLocksFence,
+        Self::LocksKeepVersioning,
     ];
 }

@@ -18,7 +18,10 @@ use crate::coordinator::quorum_read::Finding;
 use crate::coordinator::reserve::Author;
 use crate::coordinator::tally::{Holding, version};
 use crate::message::{Content, EntryFor};
-use crate::{Address, Condition, Coordinator, Deletion, Error, Position, Sender, VersionId, key};
+use crate::{
+    Address, Bypass, Condition, Coordinator, Deletion, Error, ObjectInfo, Position, Sender,
+    VersionId, key,
+};
 
 /// Where a write goes.
 #[derive(Clone, Copy)]
@@ -93,9 +96,21 @@ impl Coordinator {
     }
 
     /// Deletes one version or marker for good, if `condition` holds of it. `None` if there is no such
-    /// version. Without a condition, one that is damaged or disputed is deleted too.
+    /// version. Without a condition, one that is damaged or disputed is deleted too, unless it is locked.
     pub async fn delete_version(
         self: &Arc<Self>,
+        bucket: &Bucket,
+        name: &str,
+        id: VersionId,
+        condition: Option<&Condition<'_>>,
+    ) -> Result<Option<Deletion>, Error> {
+        self.delete_version_past(Bypass::default(), bucket, name, id, condition).await
+    }
+
+    /// The same, past those parts of its lock that `bypass` names.
+    pub async fn delete_version_past(
+        self: &Arc<Self>,
+        bypass: Bypass,
         bucket: &Bucket,
         name: &str,
         id: VersionId,
@@ -108,7 +123,7 @@ impl Coordinator {
         {
             return Ok(Some(Deletion { version, marker: None }));
         }
-        let removed = Box::pin(self.remove(&null, id, condition)).await;
+        let removed = Box::pin(self.remove(&null, id, condition, bypass)).await;
         if condition.is_some() { removed } else { removed.map_err(unconditional) }
     }
 
@@ -134,7 +149,12 @@ impl Coordinator {
         null: &Key,
         id: VersionId,
         condition: Option<&Condition<'_>>,
+        mut bypass: Bypass,
     ) -> Result<Option<Deletion>, Error> {
+        if !self.obeys(Rule::LocksAreReadUnderTheClaim) {
+            self.require_unlocked(self.stat(&key::register(null, id), true).await?, bypass).await?;
+            bypass = Bypass { governance: true, legal_hold: true };
+        }
         let mut proposer =
             Proposer::prepare_to_remove(self, null, std::slice::from_ref(&id)).await?;
         let finding = proposer.read(id).await?;
@@ -145,7 +165,7 @@ impl Coordinator {
         };
         let found = finding.certain(condition.is_none() && lacks_nothing)?;
         condition.map_or(Ok(()), |it| check(it, found))?;
-        let Some(write) = self.removal(&finding, proposer.ballot) else {
+        let Some(write) = self.removal(&finding, proposer.ballot, bypass).await? else {
             return Ok(None);
         };
         let _turn = self.turn_to_delete(null).await?;
@@ -158,12 +178,18 @@ impl Coordinator {
     }
 
     /// The tombstone for the version in `finding`, if it needs one. Every delete by id gets it here,
-    /// whether it is a client's or a lifecycle rule's.
-    pub(super) fn removal(&self, finding: &Finding, ballot: Version) -> Option<Write> {
-        let below = self.version_to_remove(finding, ballot)?;
+    /// whether it is a client's or a lifecycle rule's, and none gets one for a locked version.
+    pub(super) async fn removal(
+        &self,
+        finding: &Finding,
+        ballot: Version,
+        bypass: Bypass,
+    ) -> Result<Option<Write>, Error> {
+        self.require_unlocked(finding.holding.as_ref().and_then(ObjectInfo::of), bypass).await?;
+        let Some(below) = self.version_to_remove(finding, ballot) else { return Ok(None) };
         // A tombstone is never disputed.
         let version = Version { born: Default::default(), ..next_step(below) };
-        Some(Write { id: key::version_id(&finding.key), version, object: None })
+        Ok(Some(Write { id: key::version_id(&finding.key), version, object: None }))
     }
 
     /// What the tombstone of a delete by id must follow. Even a version that is absent needs one, if a
