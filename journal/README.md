@@ -175,6 +175,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [A vote for a full disk](a-vote-for-a-full-disk.md) | After a crash it votes again and stays behind, if neither peer has a mark. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
+| [Attacking rights and setup](attacking-rights-and-setup.md) | Nothing led out of a prefix. A policy could be made costly, and a version id got round a `Deny`. |
 | [Rare seeds](three-rare-seeds.md) | One was the store's fault, and the others those of its checkers. |
 | [Setting up, and the console](setting-up-and-the-console.md) | `--set` edits files in place, certificates follow their files, and the node decides what is red. |
 | [Passes over the whole index](passes-over-the-index.md) | Digests are kept in checkpoints, and tombstones are sought in the newest runs. |

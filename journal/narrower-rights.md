@@ -15,3 +15,14 @@ They never own a bucket. So none can destroy history or change a setting, and no
 **Expiry goes by each node's clock.** Asking most clocks would cost each request a round trip. A node whose clock is over 15 minutes wrong already fails its readiness check.
 
 **The access log** is `tracing-appender`: a file an hour, behind a queue that drops lines when full. Waiting for the disk would let a full log stop the store. It takes named fields only, as a list of secrets to strike out would miss the next one. Without it a request pays one copy of its URI.
+
+**What they cost.** Processor time of the node that is asked, in µs for a presigned get of 4 KiB: the median, and the quartiles, of 30 alternating runs of 1,000 gets on ten connections.
+This was the dev profile with two threads a node, on 32 cores with a load of about 70, so only the large differences mean anything.
+
+| Signed with | No log | Log |
+|---|---|---|
+| A key | 84 (69–100) | 111 (86–130) |
+| A key with a prefix | 79 (69–92) | 115 (102–141) |
+| Temporary credentials with three statements | 90 (79–104) | 135 (108–159) |
+
+So the log adds about a third, and a policy about a tenth. The log's thread is woken and writes for each line; writing in batches was not tried. [An independent check](attacking-rights-and-setup.md) has the worst case of a policy.

@@ -217,6 +217,7 @@ pub enum Command {
         /// Keep keys that share their first N path segments on the same three disks, so that listing
         /// such a folder asks only those. No folder should fill much of a disk. It cannot be changed
         #[arg(long, value_name = "N", default_value_t = 0)]
+        #[serde(default)]
         grouping_depth: u8,
     },
     /// Revokes an access key

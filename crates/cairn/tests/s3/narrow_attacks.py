@@ -9,7 +9,7 @@ from urllib.parse import quote
 from botocore.config import Config
 from intruders import Key, Test, command
 from narrow_rights import allow, assume, code_of, identity_of, on_prefix, until, using
-from operations import READ, WRITE
+from operations import OWNER, READ, WRITE
 from wire import Answer, Form, Request, Signed
 
 SECRET = b"not for them"
@@ -100,6 +100,30 @@ class GettingRound(Test):
                 connection.sendall(request.body[-1:])
                 self.assertIn(Answer(connection, request.method).outcome, [(403, "AccessDenied"), (400, "ExpiredToken")])
         self.assertEqual(self.keys(), [])
+
+    def test_a_lock_is_set_only_with_leave_and_lifted_by_neither_a_prefix_nor_a_session(self):
+        self.bucket += "-locked"
+        self.s3.create_bucket(Bucket=self.bucket, ObjectLockEnabledForBucket=True)
+        retention = {"ObjectLockMode": "GOVERNANCE", "ObjectLockRetainUntilDate": time.time() + 3600}
+        hold, owner = {"ObjectLockLegalHoldStatus": "ON"}, identity_of(Key(OWNER, self.bucket))
+        for s3 in on_prefix(WRITE, self.bucket, "mine/").s3, using(assume(owner)):
+            version = self.at("mine/a") | {"VersionId": s3.put_object(**self.at("mine/a"), **retention)["VersionId"]}
+            self.assert_denied(s3.delete_object, **version, BypassGovernanceRetention=True)
+            self.assert_denied(s3.put_object_retention, **version, Retention={}, BypassGovernanceRetention=True)
+            batch = {"Objects": [{"Key": "mine/a", "VersionId": version["VersionId"]}]}
+            answer = s3.delete_objects(Bucket=self.bucket, Delete=batch, BypassGovernanceRetention=True)
+            self.assertEqual(answer["Errors"][0]["Code"], "AccessDenied")
+            s3.put_object_legal_hold(**version, LegalHold={"Status": "ON"})
+            self.assert_denied(s3.put_object_legal_hold, **version, LegalHold={"Status": "OFF"})
+
+        s3 = using(assume(owner, allow(["s3:GetObject", "s3:PutObject"], "*")), Config(signature_version="s3v4"))
+        for lock in retention, hold:
+            self.assert_denied(s3.put_object, **self.at("new"), **lock)
+            self.assert_denied(s3.create_multipart_upload, **self.at("new"), **lock)
+            self.assert_denied(s3.copy_object, **self.at("new"), CopySource=self.at("mine/a"), **lock)
+        field = {"X-Amz-Object-Lock-Legal-Hold": "ON"}
+        form = s3.generate_presigned_post(**self.at("new"), Fields=dict(field), Conditions=[field])
+        self.assertEqual([Form(it).send().status for it in (form, s3.generate_presigned_post(**self.at("new")))], [403, 204])
 
     def test_a_policy_cannot_be_made_costly_to_match(self):
         parent = identity_of(Key(WRITE, self.bucket))
