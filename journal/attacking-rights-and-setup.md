@@ -35,5 +35,6 @@ The worst batch found now takes 0.3 s, about what 1,000 real deletes take, but i
 
 - `extras.py` expects `InvalidToken` where it expected 501. It is as strict: one exact answer, and the object unchanged.
 - `intruders.py` had come to accept 404 from `/v1/link`, which a missing route gives too. It now puts the object, demands 200, and sees that no request without the token changed it.
+- The table of operations that the intruders and the fuzzer go through lacked the three on lifecycle rules. They were added.
 - The run of `s3s-e2e` still expected `AssumeRole` to fail. All 18 cases must now pass.
 - Of the 39 independent cases on rights and strangers, 38 pass. `node-identity` fails, as on a build from before these features: it searches `status` for the word "lost", and finds the advice "declare it lost". A copy that passes over just that phrase passes.

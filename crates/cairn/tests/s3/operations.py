@@ -30,6 +30,11 @@ def cors(origin):
     return {"CORSConfiguration": {"CORSRules": [rule]}}
 
 
+def lifecycle(days):
+    rule = {"ID": "old", "Status": "Enabled", "Filter": {"Prefix": "old/"}, "Expiration": {"Days": days}}
+    return {"LifecycleConfiguration": {"Rules": [rule]}}
+
+
 class Scene:
     """A bucket with an object and an open upload, an empty bucket, one with a lock, and a name that is free."""
 
@@ -47,6 +52,7 @@ class Scene:
         s3.put_object(**self.object, Body=b"confidential", Tagging="from=put")
         s3.put_bucket_cors(**self.bucket, **cors("https://*.example"))
         s3.put_bucket_tagging(**self.bucket, Tagging={"TagSet": [{"Key": "of", "Value": "bucket"}]})
+        s3.put_bucket_lifecycle_configuration(**self.bucket, **lifecycle(30))
         upload_id = s3.create_multipart_upload(**self.object)["UploadId"]
         self.upload = self.object | {"UploadId": upload_id}
         self.part = self.upload | {"PartNumber": 1}
@@ -61,6 +67,7 @@ class Scene:
             s3.get_bucket_acl(**self.bucket),
             s3.get_bucket_cors(**self.bucket),
             s3.get_bucket_tagging(**self.bucket),
+            s3.get_bucket_lifecycle_configuration(**self.bucket),
             s3.get_bucket_versioning(**self.bucket),
             s3.get_object_lock_configuration(**self.locked),
             s3.head_object(**self.retained),
@@ -85,6 +92,9 @@ OPERATIONS = {
     "GetBucketTagging": (OWNER, lambda it: it.bucket),
     "PutBucketTagging": (OWNER, lambda it: it.bucket | TAGS),
     "DeleteBucketTagging": (OWNER, lambda it: it.bucket),
+    "GetBucketLifecycleConfiguration": (OWNER, lambda it: it.bucket),
+    "PutBucketLifecycleConfiguration": (OWNER, lambda it: it.bucket | lifecycle(7)),
+    "DeleteBucketLifecycle": (OWNER, lambda it: it.bucket),
     "GetBucketSetting": (OWNER, lambda it: it.bucket),
     "PutBucketSetting": (OWNER, lambda it: it.bucket | {"BucketLoggingStatus": {}}),
     "DeleteBucketSetting": (OWNER, lambda it: it.bucket),
