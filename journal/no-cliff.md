@@ -41,6 +41,46 @@ The puts that had been refused then kept the disks overloaded: refusals went on 
 **The first real run timed out 11 large puts**, all let in before shedding began, five seconds into the surge. Small gets then kept most of the disk, and those puts took up to 11 s. So first reads now give way to such a pile.
 The same change doubled the wait and the depth that first reads are allowed, after a crowd of readers was refused just after an overload. The two were not measured apart.
 
+## On real processes
+
+Commit 899405ad, which also has the flash cache and the new pace of rebuilds, ran on platter on an otherwise idle virtual machine of 32 cores. For the surge it took turns with a210aeeb. These are all of the runs.
+Each had new data, and three or four clusters ran side by side, so the two commits had different neighbours. No answer was wrong, and platter was late at most 0.01 times a second.
+
+    cargo xtask bench platter --settle-seconds 15 --rate 142 --surge 360 --seconds 45
+
+| 45 s at 360, then 45 s at 142; runs 1, 2, 3 | a210aeeb | 899405ad |
+|---|---|---|
+| Served a second a disk | 316, 326, 319 | 307, 312, 318 |
+| Puts over 1 MiB served | 25, 28, 25 | 174, 164, 176 |
+| Failures other than `SlowDown` | 324, 344, 332 | **0, 0, 0** |
+| p99 of the served | 5,800/1,012, 2,949/1,425, 5,177/1,466 | 138/274, 150/242, 125/211 |
+| Seconds after it until nothing fails | 61, 58, 65, about when the runs ended | 11, 4, 11 |
+| p99 from 5 s after it | Over 1% failed, the same, 4,588/762 | **59/131**, 37/93, **46/113** |
+
+**So the cliff is gone, but two runs took 11 s to stop refusing, and missed the limits over the 43 s that include those.** That was not traced. Garbage collection that is catching up is a guess.
+
+Misses are bold below. No request failed unless said. Runs are of 60 s, but of 45 in the first two rows and of 40 on twelve disks. "Flash" is 8%, with 0.5% of memory.
+
+| | Rate | p99 of get/put | p99 of puts over 1 MiB | Failed |
+|---|--:|---|---|---|
+| a210aeeb | 142 | 35/91, 36/91, 41/94 | 594, 477, 485 | |
+| Write cache off | 142 | 40/96, 35/90, 35/92 | 750, 471, 549 | |
+| Write cache on | 142 | 38/97, 37/94, 42/98 | **1,958**, 557, 647 | |
+| | 180 | **52/109, 47/106, 47/107** | 823, 758, 717 | |
+| The same, from 90 s after a restart | 142 | 42/96, 37/89, 35/90 | 647, 684, 350 | |
+| Flash | 200 | 35/92, 35/96, 37/98 | 651, 766, 696 | |
+| | 300 | | **3,539, 2,458, 1,073** | **3,049, 2,185, 3,147** |
+| Flash, even popularity | 142 | 37/91, 41/95, 41/97 | 545, 594, 700 | |
+| | 200 | | **1,303, 1,655, 2,785** | **416, 977, 677** |
+| Flash, twelve disks of 4 GiB | 142 | 31/90, 32/93, 32/91 | 528, 492, 514 | **14**, 0, **5** |
+| As a node dies | 142 | 33/90, 37/97, **none** | 528, 469, 807 | **8, 14, 3,152** |
+| While it is rebuilt | 142 | **37/101**, 36/88, 36/91 | 938, 803, 635 | **8**, 0, **67** |
+
+- The elevator is unchanged, so that 142 now held with the write cache on shows only that the machine was quiet. It has 2 to 6 ms to spare.
+- On twelve disks, nearly all failures whose cause was kept were 507: some of those small disks are full at a mean of 85%. The rebuilds copied 435 to 1,023 MB in their 40 s, and did not finish.
+- **The cause of the 3,152 was not kept.** That run was 86% full. The count is about that of all puts to the dead disk's partitions. `coordinator/room.rs` refuses those if a silent member was last nearly full,
+  and the other two have under an eighth free. That is inferred from the code, and was not tested.
+
 ## What it costs
 
 - **Between 64 and 128 closed-loop clients of `archive` on three disks now get refusals.** One run each of 25 s on the `hdd` profile, on a busy machine, at d068c1ed: with 64, none was refused.
