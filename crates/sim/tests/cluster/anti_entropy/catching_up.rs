@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
-use cairn_map::NodeId;
+use cairn_map::{Disk, NodeId};
 use cairn_sim::Violation;
-use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{dice, trace};
 use cairn_sim::cluster::{Crash, Layout, ms, until};
 
-use crate::stage::{A, B, C, PARTITION, Played, Stage, WRITER, holds, holds_with};
+use crate::losses::remains::rot_a_leaf_at_a;
+use crate::stage::{A, B, C, PARTITION, Played, READER, Stage, WRITER, holds, holds_with};
 
 const HELD: u32 = 600;
 /// A listing may go four times too far back, after shorter ones, and each of its keys is looked up
@@ -181,5 +183,82 @@ fn tombstones_are_dropped_without_reading_the_older_runs_unless_they_have_got_th
             assert_eq!(walked > u64::from(HELD) / 2, is_compacted, "{walked} entries");
         }
         Ok(())
+    });
+}
+
+/// Each opening takes its digests from the last, so one mistake would stay. A and B never restart, and
+/// any difference from theirs would cost a listing.
+#[test]
+fn saved_digests_stay_true_through_crashes_stops_and_roll_backs_amid_writes() {
+    let with_many_checkpoints = |layout: &mut Layout| layout.store.memtable_bytes = 2000;
+    holds_with(with_many_checkpoints, async |stage| {
+        put(&stage, 0..200).await?;
+        let (mut image, restored) = (stage.snapshot(C), trace::counted("digests-restored"));
+        for _ in 0..12 {
+            let writes = async {
+                for _ in 0..20 {
+                    let name = format!("key{}", dice::within(150..250));
+                    match dice::chance(0.4) {
+                        true => drop(stage.client(WRITER).delete(&name).await),
+                        false => drop(stage.client(WRITER).put(&name, 20).await),
+                    }
+                }
+            };
+            let fault = async {
+                sleep(ms(dice::within(0..100))).await;
+                match dice::within(0..4) {
+                    0 => stage.machine(C).crash(Crash::Power),
+                    1 => stage.machine(C).crash(Crash::Process),
+                    2 => stage.machine(C).stop().await,
+                    _ => stage.roll_back(C, 0, image.clone()),
+                }
+                stage.machine(C).start();
+                sleep(ms(dice::within(0..1500))).await;
+            };
+            futures::join!(writes, fault);
+            image = stage.snapshot(C);
+        }
+        stage.until_whole().await?;
+        sleep(ms(10_000)).await;
+        stage.machine(C).crash(Crash::Power);
+        assert_eq!(sync_c(&stage).await?, [0; 4]);
+        assert!(trace::counted("digests-restored") > restored + 6);
+        Ok(())
+    });
+}
+
+/// Its digests come from a checkpoint, so no round shows it the leaf.
+#[test]
+fn a_disk_that_votes_with_an_unread_rotten_leaf_denies_no_key_and_is_replaced_once_it_is_read() {
+    const MARK: &str = "-occurs-in-names";
+    let uncached = |layout: &mut Layout| {
+        (layout.store.leaf_bytes, layout.store.index_cache_bytes) = (256, 0);
+        layout.upkeep.seal_every = ms(20_000);
+    };
+    holds_with(uncached, async |stage| {
+        stage.add_newcomer().await?;
+        // Openings read the first leaves.
+        let name = |nth| format!("b{nth:02}{}", if nth < 30 { "" } else { MARK });
+        for nth in 0..80 {
+            stage.client(WRITER).put(&name(nth), 10).await.expect("all are well");
+        }
+        sleep(ms(2000)).await;
+        into_one_run(&stage, A).await?;
+        let Disk { id: damaged, opened_at, .. } = stage.disk(A);
+        stage.machine(A).stop().await;
+        rot_a_leaf_at_a(&stage, MARK);
+        stage.machine(A).start();
+        until("A is open", || stage.disk(A).opened_at > opened_at).await?;
+        stage.restart(A);
+        sleep(ms(2000)).await;
+        assert!(stage.disk(A).is_unmarked(PARTITION) && stage.holders(KEY).contains(&damaged));
+
+        let away = stage.cut(READER, [B]);
+        for nth in 0..80 {
+            assert_ne!(stage.client(READER).get(&name(nth)).await, Ok(None));
+        }
+        drop(away);
+        until("A's disk is replaced", || !stage.holders(KEY).contains(&damaged)).await?;
+        stage.until_whole().await
     });
 }

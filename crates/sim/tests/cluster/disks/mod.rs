@@ -4,6 +4,7 @@ pub mod displaced_disks;
 pub mod full_disks;
 pub mod late_writes;
 pub mod misplaced_disks;
+pub mod regained_votes;
 pub mod roll_backs;
 pub mod scrubs;
 pub mod unreadable_disks;

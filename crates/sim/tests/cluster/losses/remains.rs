@@ -1,7 +1,7 @@
 //! When the members have lost a write, whatever any other disk still has of it must be left to accept.
 
 use cairn_cluster::Operation;
-use cairn_disk::Faults;
+use cairn_disk::{Faults, Image};
 use cairn_map::NodeId;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -324,4 +324,30 @@ fn a_restored_member_does_not_erase_an_old_value_for_a_newer_one_that_a_single_m
         assert!(matches!(left, Ok(Some(_))), "{left:?} is left, though A had {value:?}");
         Ok(())
     });
+}
+
+/// A's drive becomes blank or foreign while it serves. That first looks like a lost leaf.
+#[test]
+fn members_that_have_crashed_do_not_wait_for_a_failed_drive_that_holds_no_disk_any_more() {
+    for first_byte in [0, 1] {
+        let uncached = |layout: &mut Layout| {
+            (layout.store.index_cache_bytes, layout.store.memtable_bytes) = (0, 500);
+            layout.formats_unasked = false;
+        };
+        holds_with(uncached, async move |stage| {
+            for nth in 0..40 {
+                stage.client(WRITER).put(&format!("b{nth}"), 10).await.expect("all are well");
+            }
+            sleep(ms(2000)).await;
+            let (failing, mut image) = (stage.disk(A).id, Image::default());
+            image.write(0, vec![first_byte; 512].into());
+            stage.machine(A).drives()[0].disk().swap_medium(image);
+            let value = stage.client(READER).get(KEY).await.expect("two members are well");
+            until("A is lost", || stage.map().seated(failing).is_lost()).await?;
+            [B, C].into_iter().for_each(|node| stage.restart(node));
+            sleep(ms(5000)).await;
+            assert_eq!(stage.client(READER).get(KEY).await, Ok(value));
+            stage.add_newcomer().await
+        });
+    }
 }

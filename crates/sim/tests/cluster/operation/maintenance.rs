@@ -160,3 +160,32 @@ fn a_node_is_not_safe_to_stop_from_a_peers_crash_until_that_has_caught_up() {
         Ok(())
     });
 }
+
+#[test]
+fn one_wrong_clock_neither_ends_a_maintenance_early_nor_prolongs_it() {
+    for (node, sign) in [A, B, C, NodeId(4)].into_iter().flat_map(|it| [(it, -1), (it, 1)]) {
+        in_maintenance(A_DAY, async move |world| {
+            let runtime = world.machine(node).life().expect("it runs").runtime;
+            runtime.set_wall_error_ms(sign * 2 * A_DAY.as_millis() as i64);
+            let _severed = world.afflict(AWAY, Ailment::Severed);
+            let began = now();
+            order(&world, Operation::StartMaintenance(vec![AWAY], ms(8000))).await?;
+            until("it has ended", || world.map().maintenance().count() == 0).await?;
+            assert!((ms(8000)..ms(11_000)).contains(&(now() - began)), "{:?}", now() - began);
+            Ok(())
+        });
+    }
+}
+
+/// It reaches the registry, so it stays the controller, and can read no other clock.
+#[test]
+fn a_maintenance_ends_though_the_controller_is_cut_off_from_its_peers() {
+    in_maintenance(A_DAY, async |world| {
+        let controller = world.registry.controller().expect("it has placed the partitions");
+        order(&world, Operation::StartMaintenance(vec![controller], ms(8000))).await?;
+        let (began, _severed) = (now(), world.afflict(controller, Ailment::Severed));
+        until_rebuilt(&world, controller).await?;
+        assert!(now() - began > ms(8000));
+        Ok(())
+    });
+}
