@@ -1,7 +1,6 @@
 //! Planned work: ending a maintenance on time, and judging whether nodes are safe to stop.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use cairn_map::{Change, Disk, DiskId, Map, NodeId, Presence, registry};
 
@@ -59,14 +58,20 @@ impl Host {
     }
 
     /// Ends each maintenance whose time is up by most clocks.
+    ///
+    /// A controller that hears no peer goes by its own, as it may be the very node that must be given up.
+    /// If that clock is ahead, a rebuild only begins when it would have with no maintenance.
     pub(super) async fn expired_maintenance(&self, map: &Map) -> Vec<Change> {
         if map.maintenance().next().is_none() {
             return Vec::new();
         }
-        let time = self.node.env.runtime.within(self.upkeep.report_every, self.node.cluster_time());
-        let Some(Ok(time)) = time.await else { return Vec::new() };
-        let expired =
-            map.maintenance().filter(|&(_, until)| time.has_passed(until, Duration::ZERO));
+        let runtime = &self.node.env.runtime;
+        let now_ms = match runtime.within(self.upkeep.report_every, self.node.cluster_time()).await
+        {
+            Some(Ok(time)) => time.earliest_ms,
+            _ => runtime.wall_ms(),
+        };
+        let expired = map.maintenance().filter(|&(_, until_ms)| until_ms < now_ms);
         expired.map(|(node, until_ms)| Change::EndMaintenance { node, until_ms }).collect()
     }
 }

@@ -9,7 +9,7 @@ use cairn_sim::cluster::machinery::{dice, trace};
 use cairn_sim::cluster::{Crash, Layout, ms, until};
 
 use crate::losses::remains::rot_a_leaf_at_a;
-use crate::stage::{A, B, C, PARTITION, Played, READER, Stage, WRITER, holds, holds_with};
+use crate::stage::*;
 
 const HELD: u32 = 600;
 /// A listing may go four times too far back, after shorter ones, and each of its keys is looked up
@@ -236,10 +236,10 @@ fn a_disk_that_votes_with_an_unread_rotten_leaf_denies_no_key_and_is_replaced_on
         layout.upkeep.seal_every = ms(20_000);
     };
     holds_with(uncached, async |stage| {
-        stage.add_newcomer().await?;
-        // Openings read the first leaves.
-        let name = |nth| format!("b{nth:02}{}", if nth < 30 { "" } else { MARK });
-        for nth in 0..80 {
+        // An opening reads the first leaf, and the rest of its extent with it.
+        put(&stage, 0..HELD).await?;
+        let name = |nth| format!("z{nth:02}{MARK}");
+        for nth in 0..20 {
             stage.client(WRITER).put(&name(nth), 10).await.expect("all are well");
         }
         sleep(ms(2000)).await;
@@ -254,10 +254,11 @@ fn a_disk_that_votes_with_an_unread_rotten_leaf_denies_no_key_and_is_replaced_on
         assert!(stage.disk(A).is_unmarked(PARTITION) && stage.holders(KEY).contains(&damaged));
 
         let away = stage.cut(READER, [B]);
-        for nth in 0..80 {
+        for nth in 0..20 {
             assert_ne!(stage.client(READER).get(&name(nth)).await, Ok(None));
         }
         drop(away);
+        stage.add_newcomer().await?;
         until("A's disk is replaced", || !stage.holders(KEY).contains(&damaged)).await?;
         stage.until_whole().await
     });

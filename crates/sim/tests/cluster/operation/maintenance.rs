@@ -184,8 +184,8 @@ fn a_maintenance_ends_though_the_controller_is_cut_off_from_its_peers() {
         let controller = world.registry.controller().expect("it has placed the partitions");
         order(&world, Operation::StartMaintenance(vec![controller], ms(8000))).await?;
         let (began, _severed) = (now(), world.afflict(controller, Ailment::Severed));
-        until_rebuilt(&world, controller).await?;
-        assert!(now() - began > ms(8000));
+        until("it has ended", || world.map().maintenance_until_ms(controller).is_none()).await?;
+        assert!((ms(7900)..ms(11_000)).contains(&(now() - began)));
         Ok(())
     });
 }
