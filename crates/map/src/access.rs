@@ -79,6 +79,8 @@ pub enum Privilege {
     Versioning(BucketId),
     /// A bucket's lifecycle rules. To replace them is to withdraw the old ones.
     Lifecycle(BucketId),
+    /// A bucket's lock, likewise.
+    Lock(BucketId),
 }
 
 impl Privilege {
@@ -90,6 +92,7 @@ impl Privilege {
             | Self::Cors(id)
             | Self::Tags(id)
             | Self::Lifecycle(id)
+            | Self::Lock(id)
             | Self::Versioning(id) => Some(id),
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,
         }

@@ -29,6 +29,7 @@ mod lifecycle;
 mod listener;
 mod metadata;
 mod metrics;
+mod object_lock;
 mod operations;
 mod parts;
 mod payload;
@@ -39,6 +40,7 @@ mod shedding;
 mod signing;
 mod tags;
 mod text;
+mod xml_answer;
 
 pub use access_log::AccessLog;
 pub use clients::{Clients, Connection, Limits};

@@ -102,6 +102,7 @@ fn overdue(rules: &[LifecycleRule], names: &BTreeMap<String, Vec<ObjectInfo>>) -
             rules.any(|rule| match (at, version.is_marker()) {
                 (0, false) => matches!(rule.current, Some(Expiration::Days(_))),
                 (0, true) => rule.current.is_some() && versions.len() == 1,
+                _ if version.lock().binds_at(now_ms) => false,
                 _ => rule.noncurrent.is_some_and(|it| newer >= it.newer_versions as usize),
             })
         };

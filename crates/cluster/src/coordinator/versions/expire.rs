@@ -14,7 +14,7 @@ use crate::coordinator::claim::{Claim, Expiry, Proposer, Write};
 use crate::coordinator::quorum_read::Finding;
 use crate::counters::Event;
 use crate::message::EntryFor;
-use crate::{Coordinator, Error, ObjectInfo, VersionId, key};
+use crate::{Bypass, Coordinator, Error, ObjectInfo, VersionId, key};
 
 /// What one claim is to expire.
 #[derive(Debug)]
@@ -92,6 +92,11 @@ impl Coordinator {
         rules: LifecycleRevision,
         old: &OldVersions,
     ) -> Result<usize, Error> {
+        // This only saves a claim on each day for which a name's versions are overdue and locked.
+        let is_locked = |it: &ObjectInfo| it.lock().binds_at(self.node.env.runtime.wall_ms());
+        if !old.versions.is_empty() && old.versions.iter().all(is_locked) {
+            return Ok(0);
+        }
         let marker = old.with_marker.then_some(&old.beneath);
         let ids = Vec::from_iter(old.versions.iter().chain(marker).map(|it| it.version_id));
         let mut proposer = Proposer::prepare_to_remove(self, null, &ids).await?;
@@ -143,7 +148,10 @@ impl Coordinator {
         if !finding.is_intact(judged) && self.obeys(Rule::ExpiryIsConditional) {
             return Ok(None);
         }
-        Ok(self.removal(&finding, proposer.ballot))
+        match self.removal(&finding, proposer.ballot, Bypass::default()).await {
+            Err(Error::Locked(_)) => Ok(None),
+            removal => removal,
+        }
     }
 
     async fn has_enough_newer(
