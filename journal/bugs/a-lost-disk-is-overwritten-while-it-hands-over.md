@@ -11,4 +11,4 @@ The note was cleared only for a drive that was *damaged*. So the members waited 
 
 **Test.** `the_members_do_not_wait_for_a_lost_disk_that_is_overwritten_while_it_hands_over` was stuck on all 24 seeds without the fix. The random seed passes with it too.
 
-**What is left.** Without leave to format, such a drive is reported as foreign, and the members wait on: it may be a wrong path, with the real disk intact. A restart of its node ends that. This was read, and not run.
+**Without leave to format**, the drive is examined afresh when a member asks, which clears the note. See `members_that_have_crashed_do_not_wait_for_a_failed_drive_that_holds_no_disk_any_more`.

@@ -111,6 +111,7 @@ fn each_summary_gives_its_room_back_and_an_emptied_disk_keeps_none() {
         disk.put(turn, 2, &body(turn, 9)).unwrap();
         disk.restart(Crash::Power).unwrap();
         assert!(turn % 2 == 1 || calls_to_observe(&disk) <= 2, "the summary was not kept");
+        disk.wait(disk.store.checkpoint()).unwrap();
     }
     let at_last = free_extents(&disk);
     // The log has grown by a few sectors in each turn.

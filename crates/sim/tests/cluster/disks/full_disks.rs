@@ -549,7 +549,7 @@ fn deletes_of_absent_keys_leave_full_disks_the_room_to_get_their_votes_back() {
 }
 
 /// The flood must fill the headroom between two seals.
-fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(count: usize) {
+fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(count: usize, can_catch_up: bool) {
     let seldom_sealed = |layout: &mut Layout| layout.upkeep.seal_every = ms(20_000);
     holds_with(seldom_sealed, async move |stage| {
         fill(&stage, C, 4 * stage.layout.config.window_bytes).await;
@@ -563,17 +563,19 @@ fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(count: usize) {
         assert!(get.is_ok(), "only one node is away, and a get gives {get:?}");
         let delete = stage.client(WRITER).delete(KEY).await;
         assert!(delete.is_ok(), "only one node is away, and a delete gives {delete:?}");
-        unfill(&stage, C).await;
+        if !can_catch_up {
+            unfill(&stage, C).await;
+        }
         Ok(())
     });
 }
 
 #[test]
 fn a_full_disk_gets_its_vote_back_after_a_few_deletes_of_absent_keys() {
-    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(3);
+    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(3, true);
 }
 
 #[test]
 fn a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys() {
-    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150);
+    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150, false);
 }
