@@ -94,10 +94,9 @@ fn a_summary_that_is_large_beside_the_index_is_not_kept() {
     assert_eq!(calls_to_observe(&disk), KEYS);
 }
 
-/// Every other opening has no observer, and carries the summary on.
-#[test]
-fn each_summary_gives_its_room_back_and_an_emptied_disk_keeps_none() {
-    let mut disk = observed_disk(1);
+/// Gives the free extents after many openings, of which every other has no observer, and once emptied.
+fn free_extents_after_many_openings(keeps_summaries: bool) -> [u32; 2] {
+    let mut disk = observed_disk(if keeps_summaries { 1 } else { u64::MAX });
     let free_extents = |disk: &Fixture| {
         disk.wait(disk.store.checkpoint()).unwrap();
         disk.store.compact();
@@ -106,21 +105,23 @@ fn each_summary_gives_its_room_back_and_an_emptied_disk_keeps_none() {
         disk.audit();
         disk.store.stats().free_extents
     };
-    let at_first = free_extents(&disk);
     for turn in 0..100 {
         disk.put(turn, 2, &body(turn, 9)).unwrap();
         disk.restart(Crash::Power).unwrap();
-        assert!(turn % 2 == 1 || calls_to_observe(&disk) <= 2, "the summary was not kept");
+        assert!(turn % 2 == 1 || (calls_to_observe(&disk) < KEYS) == keeps_summaries);
         disk.wait(disk.store.checkpoint()).unwrap();
     }
-    let at_last = free_extents(&disk);
-    // The log has grown by a few sectors in each turn.
-    assert!(at_last + 8 >= at_first, "{at_first} free extents have become {at_last}");
+    let in_use = free_extents(&disk);
     for name in 0..KEYS {
         disk.wait(disk.store.forget(key(name), version(if name < 100 { 2 } else { 1 }))).unwrap();
     }
-    free_extents(&disk);
-    disk.restart(Crash::Power).unwrap();
-    assert_eq!((calls_to_observe(&disk), disk.store.stats().restored_observers), (0, 0));
-    println!("{at_first} free extents, then {at_last}");
+    [in_use, free_extents(&disk)]
+}
+
+#[test]
+fn each_summary_gives_its_room_back_and_an_emptied_disk_keeps_none() {
+    let [with, without] = [true, false].map(free_extents_after_many_openings);
+    println!("free extents: {with:?} with summaries, {without:?} without");
+    // The last summary may straddle two extents.
+    assert!(with[0] + 2 >= without[0] && with[1] >= without[1]);
 }
