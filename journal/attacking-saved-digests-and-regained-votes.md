@@ -29,10 +29,13 @@ Five nodes of three disks ran for 200 s with a grouped bucket, 18 power cuts, pa
 Six clients checked each answer against a model: 25,699 puts, 16,507 gets, 2,107 pages of listings, and 35,846 keys deleted in batches. None was wrong, and the cluster ended whole.
 The logs show 42 restored digests, 3,170 lengthenings, 5 repairs in bulk, 218 gets without the joiner and 18 batches answered in part. That was one run, without versions.
 
+The scenes on digests and votes fail on all 24 seeds if replay forgets a replaced tombstone, or the map leaves out its conditions on marks.
+
 **A vote without catching up.** `RegainVote` is refused for a disk that is known to be old or empty. One that was restored so recently that nothing shows it does get its vote, if it is full. Both peers then have every write, so no answer is wrong.
 
 **Summaries leak no room.** With `summary_ratio` at 0 there is no bound, and an emptied store rightly kept a summary that nobody had taken over. With any other ratio an empty index keeps none.
-Each checkpoint frees the last one's, which a test now holds over 100 openings.
+Each checkpoint frees the last one's, which a test now holds over 100 openings, against a disk with no summaries.
+Its first draft showed 66 extents more in use, which looked like the leak. Crashes had cut every compaction short, each tiny run kept an extent, and the draft counted before the last compaction had freed them.
 
 **What is left.** A digest that a fault in memory has spoilt now outlasts restarts, until the next split. It costs listings in each round, and nothing reports it.
 

@@ -100,9 +100,9 @@ fn free_extents_after_many_openings(keeps_summaries: bool) -> [u32; 2] {
     let free_extents = |disk: &Fixture| {
         disk.wait(disk.store.checkpoint()).unwrap();
         disk.store.compact();
-        disk.audit();
+        disk.settle();
         disk.wait(disk.store.checkpoint()).unwrap();
-        disk.audit();
+        disk.settle();
         disk.store.stats().free_extents
     };
     for turn in 0..100 {
