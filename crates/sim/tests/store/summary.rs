@@ -93,3 +93,35 @@ fn a_summary_that_is_large_beside_the_index_is_not_kept() {
     disk.restart(Crash::Power).unwrap();
     assert_eq!(calls_to_observe(&disk), KEYS);
 }
+
+/// Gives the free extents after many openings, of which every other has no observer, and once emptied.
+fn free_extents_after_many_openings(keeps_summaries: bool) -> [u32; 2] {
+    let mut disk = observed_disk(if keeps_summaries { 1 } else { u64::MAX });
+    let free_extents = |disk: &Fixture| {
+        disk.wait(disk.store.checkpoint()).unwrap();
+        disk.store.compact();
+        disk.settle();
+        disk.wait(disk.store.checkpoint()).unwrap();
+        disk.settle();
+        disk.store.stats().free_extents
+    };
+    for turn in 0..100 {
+        disk.put(turn, 2, &body(turn, 9)).unwrap();
+        disk.restart(Crash::Power).unwrap();
+        assert!(turn % 2 == 1 || (calls_to_observe(&disk) < KEYS) == keeps_summaries);
+        disk.wait(disk.store.checkpoint()).unwrap();
+    }
+    let in_use = free_extents(&disk);
+    for name in 0..KEYS {
+        disk.wait(disk.store.forget(key(name), version(if name < 100 { 2 } else { 1 }))).unwrap();
+    }
+    [in_use, free_extents(&disk)]
+}
+
+#[test]
+fn each_summary_gives_its_room_back_and_an_emptied_disk_keeps_none() {
+    let [with, without] = [true, false].map(free_extents_after_many_openings);
+    println!("free extents: {with:?} with summaries, {without:?} without");
+    // The last summary may straddle two extents.
+    assert!(with[0] + 2 >= without[0] && with[1] >= without[1]);
+}
