@@ -174,8 +174,8 @@ impl Coordinator {
         Box::pin(self.require_room_for_claim(null, purpose, freed_bytes)).await?;
         let (version, claim) = (write.version, Claim { write: Some(write), ..Claim::NOTHING });
         let version = proposer.propose(claim).await?.unwrap_or(version);
-        // One that is disputed was probably deleted before, so the answer must not say that it was there.
-        let was_marker = |info: ObjectInfo| info.is_marker() && !info.version.is_disputed();
+        // One that is disputed or in doubt may have been deleted before, so the answer must not say that it was there.
+        let was_marker = |info: ObjectInfo| info.is_marker() && finding.certain(false).is_ok();
         Ok(found.map(|info| Deletion { version, marker: was_marker(info).then_some(id) }))
     }
 
