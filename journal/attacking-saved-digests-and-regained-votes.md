@@ -47,7 +47,7 @@ Its first draft showed 66 extents more in use, which looked like the leak. Crash
 | The store's oracle counts every extent of a hit | The rule is the same. It now also takes each extent of a joined write out of the index, or into it. |
 | `still_awaits_a_member` ignores some marks | Looser, and sound. Under such a map nothing could show the write, and each caller also demands that no answer named it. |
 | `bad_input` sets the download timeout to 20 s | Yes, for the mechanism. No test holds the default of 300 s. |
-| The full disk's vote: it is emptied after the assertions | The assertions are the same. The case of a few deletes no longer showed that a full disk ends whole, so only the other is emptied now. |
-| A cycle of seals takes under three deltas for each disk | New, and weak: the journal's figure without common times is 6.5, on a larger cluster. |
+| The full disk's vote: it is emptied after the assertions | The assertions are the same. But the case of a few deletes no longer showed that a full disk ends whole, so only the other is emptied now. |
+| A cycle of seals takes under three deltas for each disk | It is new, and tells the designs apart: 294 deltas with common times, 908 without, and a limit of 432. |
 | A survivor that crashes: keys with no other member left are not demanded | It demands all that the check was written for, and the lone keys of the other two nodes. [The proof](a-survivor-that-crashes.md) holds. It does not demand the remaining keys after a peer's return, which the scene does. |
 | Three rounds of a listing in place of five; pages counted inside batches; `known_issue_` tests made plain | Yes, or stricter. |

@@ -10,7 +10,7 @@ My first guess was that the changes' bytes were all that mattered. But each delt
 
 1. **One change for each disk.** `SealIdle` seals each of a disk's partitions that has not been fenced for half a period, at just the epoch that `Seal` would have named. One that was fenced meanwhile still gets its own `Seal`.
    A property test holds the short form to the long one, also when it comes late or twice. So the model needs no new step.
-2. **Common times.** With more than 64 disks, seals and the records of their rounds wait for one of 32 moments in a period, by the time of day. The controller then gathers them into a few deltas.
+2. **Common times.** With more than 32 disks, seals and the records of their rounds wait for one of 32 moments in a period, by the time of day. The controller then gathers them into a few deltas.
 3. **The watch leaves out the log's head,** which was sent to every node with each delta and never used.
 
 In the simulator, 30 nodes of 12 disks raised the floors of 8,192 partitions:
