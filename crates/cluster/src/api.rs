@@ -97,6 +97,12 @@ pub(crate) enum ObjectExtension {
     DeleteMarker,
 }
 
+impl ObjectExtension {
+    pub(crate) fn is_marker(extension: &Extension) -> bool {
+        !extension.is_empty() && extension.get() == Some(Self::DeleteMarker)
+    }
+}
+
 impl From<ObjectExtension> for Extension {
     fn from(extension: ObjectExtension) -> Self {
         Self::of(&extension).expect("it is one byte")
@@ -113,8 +119,7 @@ impl ObjectInfo {
 
     /// Whether it is a delete marker.
     pub fn is_marker(&self) -> bool {
-        let extension = &self.attributes.extension;
-        !extension.is_empty() && extension.get() == Some(ObjectExtension::DeleteMarker)
+        ObjectExtension::is_marker(&self.attributes.extension)
     }
 }
 

@@ -79,6 +79,8 @@ pub enum Privilege {
     Versioning(BucketId),
     /// A bucket's lifecycle rules. To replace them is to withdraw the old ones.
     Lifecycle(BucketId),
+    /// A bucket's quota. Every change withdraws the old one.
+    Quota(BucketId),
 }
 
 impl Privilege {
@@ -89,6 +91,7 @@ impl Privilege {
             | Self::PublicRead(id)
             | Self::Cors(id)
             | Self::Tags(id)
+            | Self::Quota(id)
             | Self::Lifecycle(id)
             | Self::Versioning(id) => Some(id),
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,

@@ -100,6 +100,7 @@ impl Change {
             | Self::SetNeverRestored { .. }
             | Self::RaiseLevel { .. }
             | Self::AdmitBranch { .. }
+            | Self::NoteUsage { .. }
             | Self::NoteDiverged { .. } => Level::FIRST,
             Self::Configure { setting, .. } => setting.level(),
             // It brings the level of its entry back with it.
@@ -139,6 +140,7 @@ impl Privilege {
             | Self::PublicRead(_)
             | Self::Cors(_)
             | Self::Lifecycle(_)
+            | Self::Quota(_)
             | Self::Recovered(_) => Level::FIRST,
             Self::Tags(_) => Level::BUCKET_TAGS,
             Self::Versioning(_) => Level::FIRST,

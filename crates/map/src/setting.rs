@@ -24,6 +24,8 @@ pub enum Setting {
     Versioning(Versioning),
     /// See [`Settings::lifecycle`].
     Lifecycle(Lifecycle),
+    /// See [`Settings::quota_bytes`].
+    Quota(Option<u64>),
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
@@ -41,7 +43,7 @@ impl Setting {
     pub fn after_restore(&self) -> AfterRestore {
         match self {
             Self::PublicRead(_) | Self::Cors(_) | Self::Lifecycle(_) => AfterRestore::Off,
-            Self::Tags(_) | Self::Versioning(_) => AfterRestore::Kept,
+            Self::Tags(_) | Self::Versioning(_) | Self::Quota(_) => AfterRestore::Kept,
         }
     }
 
@@ -53,6 +55,7 @@ impl Setting {
             Self::Tags(_) => Privilege::Tags(bucket),
             Self::Versioning(_) => Privilege::Versioning(bucket),
             Self::Lifecycle(_) => Privilege::Lifecycle(bucket),
+            Self::Quota(_) => Privilege::Quota(bucket),
         }
     }
 
@@ -64,7 +67,7 @@ impl Setting {
     /// How much of the map its value takes.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::PublicRead(_) | Self::Versioning(_) => 0,
+            Self::PublicRead(_) | Self::Versioning(_) | Self::Quota(_) => 0,
             Self::Cors(bytes) | Self::Tags(bytes) => bytes.len(),
             Self::Lifecycle(rules) => rules.size_bytes(),
         }
@@ -87,18 +90,24 @@ pub struct Settings {
     pub versioning: Versioning,
     /// What is to expire, and when.
     pub lifecycle: Lifecycle,
+    /// Once it holds so much, it takes no new data.
+    ///
+    /// Off by default, as no size suits every bucket. Set it to keep one bucket from filling the
+    /// cluster. See `journal/usage-and-quotas.md`.
+    pub quota_bytes: Option<u64>,
 }
 
 impl Settings {
     /// Each setting, whether it is on or off.
     pub fn all(&self) -> impl Iterator<Item = Setting> + use<> {
-        let Self { public_read, cors, tags, versioning, lifecycle } = self.clone();
+        let Self { public_read, cors, tags, versioning, lifecycle, quota_bytes } = self.clone();
         [
             Setting::PublicRead(public_read),
             Setting::Cors(cors),
             Setting::Tags(tags),
             Setting::Versioning(versioning),
             Setting::Lifecycle(lifecycle),
+            Setting::Quota(quota_bytes),
         ]
         .into_iter()
     }
@@ -111,6 +120,7 @@ impl Settings {
             Setting::Tags(it) => Setting::Tags(replace(&mut self.tags, it)),
             Setting::Versioning(it) => Setting::Versioning(replace(&mut self.versioning, it)),
             Setting::Lifecycle(it) => Setting::Lifecycle(replace(&mut self.lifecycle, it)),
+            Setting::Quota(it) => Setting::Quota(replace(&mut self.quota_bytes, it)),
         }
     }
 
@@ -141,6 +151,7 @@ mod tests {
                 .prop_map(Setting::PublicRead),
             value().prop_map(Setting::Cors),
             value().prop_map(Setting::Tags),
+            prop::option::of(0..3_u64).prop_map(Setting::Quota),
             (0..3_usize)
                 .prop_map(|it| Setting::Lifecycle(Lifecycle(vec![Default::default(); it].into()))),
             prop::sample::select(&[Versioning::Enabled, Versioning::Suspended][..])

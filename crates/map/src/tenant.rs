@@ -6,7 +6,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Epoch, ModeChanges, Settings};
+use crate::{BucketId, Epoch, ModeChanges, Setting, Settings};
 
 /// A namespace for objects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub struct Bucket {
     pub settings: Settings,
     /// When its versioning changed.
     pub mode_changes: ModeChanges,
+    /// What it held when it was found to have reached its quota, or 0 while it has not.
+    pub bytes_at_quota: u64,
 }
 
 impl Bucket {
@@ -67,7 +69,26 @@ impl Bucket {
             prefix_grants: BTreeMap::new(),
             settings,
             mode_changes: ModeChanges::default(),
+            bytes_at_quota: 0,
         }
+    }
+
+    /// Whether it takes no new data.
+    pub fn has_reached_quota(&self) -> bool {
+        self.settings.quota_bytes.is_some_and(|quota| self.bytes_at_quota >= quota)
+    }
+
+    /// A count below the quota is not kept, as nothing would keep it up to date.
+    pub(crate) fn note_usage(&mut self, bytes: u64) {
+        let is_reached = self.settings.quota_bytes.is_some_and(|quota| bytes >= quota);
+        self.bytes_at_quota = if is_reached { bytes } else { 0 };
+    }
+
+    /// Replaces a setting, and gives what it was.
+    pub(crate) fn set(&mut self, new: Setting) -> Setting {
+        let old = self.settings.replace(new);
+        self.note_usage(self.bytes_at_quota);
+        old
     }
 
     /// Takes every right on it, and turns off each setting that a restore does not keep.

@@ -15,6 +15,13 @@ pub fn unlisted(status: StatusCode, code: &'static str, message: &'static str) -
     error
 }
 
+/// S3 has no quotas. Clients do not retry this status.
+pub fn quota_exceeded() -> S3Error {
+    let message = "the bucket has reached its quota; delete objects or old versions, abort uploads, \
+        or have an operator raise it with `cairn admin set-quota`";
+    unlisted(StatusCode::FORBIDDEN, "QuotaExceeded", message)
+}
+
 /// Gives one of the coordinator's errors the code that makes clients do the right thing.
 pub fn from_cluster(error: Error) -> S3Error {
     let (code, status) = match error {

@@ -128,6 +128,10 @@ pub struct Appearance {
     pub version: Version,
     /// What that is.
     pub form: Form,
+    /// The length of the body, if it is an object.
+    pub size_bytes: u64,
+    /// That of its [`Attributes`], likewise.
+    pub extension: crate::Extension,
 }
 
 /// What an entry holds.

@@ -31,6 +31,12 @@ pub struct Object {
     pub metadata: Option<Box<[u8]>>,
 }
 
+impl Object {
+    fn size_bytes(&self) -> u64 {
+        body_bytes(&self.chunks).saturating_add(self.damage.unwrap_or(0))
+    }
+}
+
 /// How an entry is encoded. Every byte counts in a resident index, so the usual kind of object has
 /// a form that leaves out what it does not use.
 #[derive(Serialize, Deserialize)]
@@ -166,7 +172,9 @@ impl Entry {
             (None, Some(_)) => Form::Note,
             (None, None) => Form::Tombstone,
         };
-        Appearance { version: self.version, form }
+        let object = self.object.as_ref().map(|it| (it.size_bytes(), it.attributes.extension));
+        let (size_bytes, extension) = object.unwrap_or_default();
+        Appearance { version: self.version, form, size_bytes, extension }
     }
 
     /// Whether it is a note that takes the place of `old`, a tombstone of its own version.
@@ -187,7 +195,7 @@ impl Entry {
 
     pub fn stat(&self, geometry: &Geometry) -> Stat {
         let object = self.object.as_ref().map(|object| ObjectStat {
-            size_bytes: body_bytes(&object.chunks).saturating_add(object.damage.unwrap_or(0)),
+            size_bytes: object.size_bytes(),
             attributes: object.attributes,
             damaged: object.damage.is_some(),
             position: object.chunks.first().map_or(0, |chunk| geometry.device_offset(chunk.place)),

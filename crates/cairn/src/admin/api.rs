@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub const STATUS_PATH: &str = "/v1/status";
 pub const JOBS_PATH: &str = "/v1/jobs";
+pub const USAGE_PATH: &str = "/v1/usage";
 pub const LOCATE_PATH: &str = "/v1/locate";
 pub const VERIFY_PATH: &str = "/v1/verify";
 pub const SAFE_TO_STOP_PATH: &str = "/v1/safe-to-stop";
@@ -76,6 +77,26 @@ pub struct StopVerdict {
     pub safe: bool,
     /// Why not.
     pub risks: Vec<String>,
+}
+
+/// What the buckets hold.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UsageReport {
+    /// In order of name.
+    pub buckets: Vec<BucketUsage>,
+    /// If this is not zero, the counts may be too low.
+    pub uncounted_partitions: usize,
+}
+
+/// One bucket's [usage](cairn_cluster::Usage) and quota.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BucketUsage {
+    pub name: String,
+    pub objects: u64,
+    pub bytes: u64,
+    pub quota_bytes: Option<u64>,
+    /// Whether it refuses new data.
+    pub quota_reached: bool,
 }
 
 /// Something that an operator asks for.
@@ -181,6 +202,13 @@ pub enum Command {
         bucket: String,
         /// no; unlisted, to get the objects whose names they know; or listed
         public: Public,
+    },
+    /// Has a bucket refuse new data once it holds so much, with old versions and uploaded parts
+    SetQuota {
+        /// The bucket's name
+        bucket: String,
+        /// A size such as 500GiB, or none
+        size: String,
     },
     /// Sets a key's right on a bucket, in place of any that it had there
     Grant {

@@ -12,6 +12,7 @@ mod service;
 mod status;
 mod tickets;
 mod token;
+mod usage;
 
 use std::sync::Arc;
 
@@ -28,7 +29,7 @@ use tower::ServiceExt;
 
 use self::api::{
     COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes, ObjectName,
-    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict,
+    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport,
 };
 use crate::daemon::{CONTENT_TYPE, Daemon, Metrics};
 use crate::system;
@@ -62,6 +63,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
         .route(JOBS_PATH, get(jobs))
+        .route(USAGE_PATH, get(usage))
         .route(COMMANDS_PATH, post(command))
         .route(LOCATE_PATH, get(locate))
         .route(SAFE_TO_STOP_PATH, get(safe_to_stop))
@@ -123,6 +125,10 @@ async fn status(State(daemon): Shared) -> Answer<Json<Status>> {
 
 async fn jobs(State(daemon): Shared) -> Answer<Json<Vec<NodeJobs>>> {
     status::jobs(&daemon).await.map(Json).map_err(unavailable)
+}
+
+async fn usage(State(daemon): Shared) -> Answer<Json<UsageReport>> {
+    usage::report(&daemon).await.map(Json).map_err(unavailable)
 }
 
 async fn locate(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<Json<Location>> {

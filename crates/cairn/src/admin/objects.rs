@@ -191,6 +191,10 @@ async fn upload(
 ) -> Answer<()> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
+    if bucket.has_reached_quota() {
+        let why = "the bucket has reached its quota; delete objects, or raise it\n";
+        return Err((StatusCode::FORBIDDEN, why.into()));
+    }
     let size_bytes =
         headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     let size_bytes =

@@ -13,7 +13,7 @@ use ureq::{Agent, Body};
 
 use crate::admin::api::{
     COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes, ObjectName,
-    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, VERIFY_PATH,
+    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VERIFY_PATH,
 };
 use crate::daemon::Verification;
 use crate::manifest::{Manifest, ManifestNode};
@@ -57,6 +57,10 @@ impl AdminClient {
 
     pub(crate) fn jobs(&self) -> Result<Vec<NodeJobs>> {
         self.get(JOBS_PATH)
+    }
+
+    pub(crate) fn usage(&self) -> Result<UsageReport> {
+        self.get(USAGE_PATH)
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {

@@ -67,8 +67,12 @@ enum Action {
         #[arg(long)]
         all: bool,
     },
-    /// Lists the buckets
-    Buckets,
+    /// Lists the buckets, with their objects, bytes and quotas
+    Buckets {
+        /// With --json, print those figures and not only the names
+        #[arg(long)]
+        usage: bool,
+    },
     /// Shows where an object's copies are, and what each holds
     Locate(ObjectName),
     /// Lists the access keys, and what each may do
@@ -102,7 +106,11 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
             let nodes = client.jobs()?;
             args.show(&nodes, tables::jobs(&nodes, *all))
         }
-        Action::Buckets => args.show(&status.buckets, tables::buckets(&status)),
+        Action::Buckets { usage: false } if args.json => args.show(&status.buckets, String::new()),
+        Action::Buckets { .. } => {
+            let usage = client.usage()?;
+            args.show(&usage, tables::buckets(&status, &usage))
+        }
         Action::Locate(name) => {
             let location = client.locate(name)?;
             args.show(&location, tables::location(&location))
@@ -279,6 +287,7 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::Grant { .. }
         | Command::ImportKey { .. }
         | Command::SetPublic { .. }
+        | Command::SetQuota { .. }
         | Command::Withdraw { .. }
         | Command::MayCreateBuckets { .. } => return None,
     })

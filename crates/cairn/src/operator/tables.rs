@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use cairn_cluster::{JobState, JobStatus};
 
-use crate::admin::api::{DiskStatus, Done, Location, NodeJobs, NodeStatus, Status};
+use crate::admin::api::{DiskStatus, Done, Location, NodeJobs, NodeStatus, Status, UsageReport};
 
 pub fn headline(status: &Status) -> String {
     let mut text = match &status.troubles[..] {
@@ -171,14 +171,30 @@ fn disk_cells(disk: &DiskStatus) -> [String; 7] {
     ]
 }
 
-pub fn buckets(status: &Status) -> String {
-    let lines = status.buckets.iter().map(|name| {
+pub fn buckets(status: &Status, usage: &UsageReport) -> String {
+    let rows = usage.buckets.iter().map(|bucket| {
+        let name = &bucket.name;
         let is_public = status.public_buckets.contains(name);
         let access = if is_public { "  (anybody may read it)" } else { "" };
         let depth = status.grouping_depths.get(name).map(|it| format!("  (grouping depth {it})"));
-        format!("{name}{access}{}", depth.unwrap_or_default())
+        let quota = bucket.quota_bytes.map(|it| format!(" of {}", ByteSize(it)));
+        vec![
+            format!("{name}{access}{}", depth.unwrap_or_default()),
+            format!("{} object{}", bucket.objects, if bucket.objects == 1 { "" } else { "s" }),
+            format!("{}{}", ByteSize(bucket.bytes), quota.unwrap_or_default()),
+            if bucket.quota_reached { "QUOTA REACHED" } else { "" }.into(),
+        ]
     });
-    lines.collect::<Vec<_>>().join("\n")
+    // It has no heading, so that each line begins with a name.
+    let mut text = table(&[""; 4], rows.collect()).trim_start().to_owned();
+    if let count @ 1.. = usage.uncounted_partitions {
+        text += &format!(
+            "\nWarning: these figures leave out {count} of {} partitions, whose disks are away, \
+             catching up, or counting again after a split.",
+            status.partitions
+        );
+    }
+    text
 }
 
 pub fn keys(status: &Status) -> String {

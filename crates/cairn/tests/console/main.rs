@@ -37,6 +37,7 @@ fn buckets_keys_and_objects_are_managed_from_the_console() {
         "upload_over_a_name",
         "search_reload_and_delete",
         "look_at_versions",
+        "see_usage_and_a_quota",
     ]);
 }
 

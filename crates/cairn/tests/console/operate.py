@@ -149,6 +149,20 @@ def look_at_versions(page):
     choose(page, "Close")
 
 
+def see_usage_and_a_quota(page):
+    assert put(page, "open", "one", bytes(2048)).ok
+    quota = {"command": "set-quota", "bucket": "open", "size": "1KiB"}
+    assert page.request.post(f"{origin}/v1/commands", headers=headers, data=quota).ok
+    page.click("nav >> text=Buckets")
+    expect(page.locator("#entries a", has_text="kept")).to_contain_text("104 objects, 213 B")
+    full = page.locator("#entries a", has_text="open")
+    expect(full).to_contain_text("1 object, 2.0 KiB of 1.0 KiB: quota reached")
+    full.click()
+    expect(card(page, "one")).to_be_visible()
+    upload(page, two=b"more")
+    expect(page.locator("#notice")).to_contain_text("has reached its quota")
+
+
 def pause_the_node_of_the_page(page):
     signal_node(0, signal.SIGSTOP)
     expect(page.locator("#verdict")).to_contain_text("It is down, hangs, or is out of reach")

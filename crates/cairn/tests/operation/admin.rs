@@ -143,7 +143,11 @@ fn an_operator_creates_a_grouped_bucket_and_sees_its_depth() {
     let cluster = Cluster::dev(&[]);
     cluster.admin(&["create-bucket", "photos", "--grouping-depth", "2"]).unwrap();
     cluster.admin(&["create-bucket", "plain"]).unwrap();
-    assert_eq!(cluster.admin(&["buckets"]).unwrap().trim(), "photos  (grouping depth 2)\nplain");
+    let lines = [
+        "photos  (grouping depth 2)  0 objects  0 B",
+        "plain                       0 objects  0 B",
+    ];
+    assert_eq!(cluster.admin(&["buckets"]).unwrap().trim(), lines.join("\n"));
     cluster.s3(1, "photos").put("users/ann/key", b"bytes").unwrap();
     for (name, reason) in
         [("photos", "exists, with a grouping depth of 2"), ("No_Good", "allows no")]

@@ -28,7 +28,7 @@ fn locate_names_three_disks_and_what_each_holds() {
     wait_for(&cluster, "a tombstone", 2);
     wait_for(&cluster, "n3 does not answer", 1);
 
-    assert_eq!(cluster.admin(&["buckets"]).unwrap(), "photos\n");
+    assert_eq!(cluster.admin(&["buckets"]).unwrap(), "photos  0 objects  0 B\n");
     assert_eq!(cluster.admin(&["nodes"]).unwrap().matches("2 of 2").count(), 2);
     assert_eq!(cluster.admin(&["disks"]).unwrap().lines().count(), 7);
 }

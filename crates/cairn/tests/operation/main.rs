@@ -28,6 +28,7 @@ mod setup;
 mod signals;
 mod two_histories;
 mod upgrades;
+mod usage;
 mod zones;
 
 /// What [`harness::Load`] gives when no request failed.

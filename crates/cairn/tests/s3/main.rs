@@ -147,6 +147,11 @@ fn lifecycle_rules_expire_what_is_due_and_a_trash_bin_empties_itself() {
 }
 
 #[test]
+fn a_bucket_is_counted_and_held_to_its_quota() {
+    run("quotas.Quotas", &cluster(&["--set", "cluster.lifecycle_day=1s"]));
+}
+
+#[test]
 fn a_bucket_has_tags() {
     run("bucket_tags", &cluster(&[]));
 }

@@ -69,6 +69,7 @@ impl Map {
             | Privilege::Cors(_)
             | Privilege::Lifecycle(_)
             | Privilege::Tags(_)
+            | Privilege::Quota(_)
             | Privilege::Versioning(_) => self
                 .setting_under(privilege)
                 .map_or(Ok(()), |(bucket, setting)| self.configure(bucket, &setting.off())),

@@ -41,7 +41,7 @@ impl Map {
                 self.begin_mode(id, first)?;
             }
         }
-        let old = self.bucket_mut(id)?.settings.replace(new.clone());
+        let old = self.bucket_mut(id)?.set(new.clone());
         let (privilege, off) = (new.privilege(id), new.off());
         // All the answers of one quorum are given under the same rules, as in one mode.
         if matches!(new, Setting::Lifecycle(_)) && old != *new {
@@ -66,7 +66,7 @@ impl Map {
             // This map has missed changes, and cannot tell when the first was.
             self.begin_mode(id, Epoch(0))?;
         }
-        self.bucket_mut(id)?.settings.replace(kept.clone());
+        self.bucket_mut(id)?.set(kept.clone());
         self.withdrawals.insert(kept.privilege(id), count);
         Ok(())
     }

@@ -12,7 +12,7 @@ use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use super::now_s;
 use super::session::Session;
 use super::usage::{Subject, Usage};
-use crate::error::{OrS3Error, from_cluster};
+use crate::error::{OrS3Error, from_cluster, quota_exceeded};
 
 /// What an operation demands of its sender.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,6 +41,8 @@ pub struct Application<'a> {
     pub usage: Usage,
     /// The bucket that a copy reads from, and what there.
     pub source: Option<(Box<str>, Usage)>,
+    /// Whether it brings data that counts towards a quota.
+    pub adds_data: bool,
 }
 
 /// Leave to carry out one request.
@@ -149,7 +151,11 @@ impl Application<'_> {
             (Need::Key | Need::Creation, Some(_)) => None,
         };
         let source = self.source.as_ref().map(|(name, usage)| find(name, Right::Read, usage));
-        Ok(Permit { source: source.transpose()?.map(Box::new), signer: current, bucket })
+        let source = source.transpose()?.map(Box::new);
+        if self.adds_data && bucket.as_ref().is_some_and(|it| it.bucket.has_reached_quota()) {
+            return Err(quota_exceeded());
+        }
+        Ok(Permit { source, signer: current, bucket })
     }
 }
 

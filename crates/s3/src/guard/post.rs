@@ -86,8 +86,14 @@ impl Guard {
         parts.headers = into_headers(fields)?;
 
         let usage = Usage::of(&PUT, Subject::Object(key), false, &parts.headers);
-        let application =
-            Application { signer: Some(signer), need: operation.need, bucket, usage, source: None };
+        let application = Application {
+            signer: Some(signer),
+            need: operation.need,
+            bucket,
+            usage,
+            source: None,
+            adds_data: true,
+        };
         let permit = application.decide(&self.coordinator).await?;
         connection.admit_with(Some(&signer.key));
         PUT.sift_headers(&mut parts.headers)?;

@@ -7,6 +7,7 @@ import { upload } from "/uploads.js";
 /** Not SVG, which can hold script. The server never calls anything by its claimed type either. */
 const PICTURE = /\.(png|jpe?g|gif|webp|avif|bmp)$/i;
 const PREVIEW_BYTES = 16 << 20;
+const USAGE_MS = 10000;
 
 let cluster = { buckets: [], public_buckets: [] };
 /** The folder on show. A listing that comes back after it has changed is dropped. */
@@ -39,9 +40,24 @@ export function showBuckets() {
   find("#search input").value = search;
   find("#more").hidden = true;
   const names = bucket ? [] : cluster.buckets;
-  find("#entries").replaceChildren(...names.map((name) => link({ bucket: name }, face("bucket"), name, mark(name))));
+  const figures = new Map(names.map((name) => [name, element("p", {})]));
+  find("#entries").replaceChildren(...names.map((name) => link({ bucket: name }, face("bucket"), name, mark(name), figures.get(name))));
   tell(bucket || names.length ? "" : "There are no buckets yet.");
   if (bucket) list(here);
+  else keepShowingUsage(here, figures);
+}
+
+/** Each count asks every node, so it is made only while this list of buckets is on show. */
+async function keepShowingUsage(place, figures) {
+  if (place !== here || find("#buckets").hidden) return;
+  const usage = await call("/v1/usage").catch(() => null);
+  if (!usage) figures.forEach((figure) => (figure.textContent = "size unknown"));
+  for (const { name, objects, bytes: held, quota_bytes, quota_reached } of usage?.buckets ?? []) {
+    const count = `${usage.uncounted_partitions ? "at least " : ""}${objects.toLocaleString()} object${objects === 1 ? "" : "s"}`;
+    const quota = quota_bytes === null ? "" : ` of ${bytes(quota_bytes)}${quota_reached ? ": quota reached" : ""}`;
+    Object.assign(figures.get(name) ?? {}, { className: quota_reached ? "warn" : "quiet", textContent: `${count}, ${bytes(held)}${quota}` });
+  }
+  setTimeout(keepShowingUsage, USAGE_MS, place, figures);
 }
 
 async function list(folder, after) {

@@ -120,7 +120,7 @@ impl ServingDisk {
 }
 
 /// Lets other tasks run. A page of an index that is all in memory never has to wait.
-pub(super) async fn yield_now() {
+pub(in crate::upkeep) async fn yield_now() {
     let mut yielded = false;
     std::future::poll_fn(|context| {
         if std::mem::replace(&mut yielded, true) {

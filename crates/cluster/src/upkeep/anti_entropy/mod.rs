@@ -28,7 +28,7 @@ mod unsettled;
 
 pub(super) use digests::Digests;
 pub(super) use hand_over::{HandOver, Unreadable, is_there, live_members};
-pub(super) use listing::PAGE_ENTRIES;
+pub(super) use listing::{PAGE_ENTRIES, yield_now};
 pub(super) use partial_writes::PartialWrites;
 pub(super) use round::Lane;
 pub(crate) use settle::SettledRecord;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cairn_map::PartitionId;
+use cairn_map::{DiskId, PartitionId};
 
 use super::digests::Table;
 use crate::message::{Digest, Refusal, Root};
@@ -22,6 +22,22 @@ impl Host {
         count: u32,
     ) -> Result<Arc<Table>, Refusal> {
         Some(self.table(disk).await?).filter(|it| it.count() == count).ok_or(Refusal::Unreachable)
+    }
+
+    /// The same without waiting. Digests from before a split are worked out afresh in the background.
+    pub(in crate::upkeep) fn table_if_ready(
+        self: &Arc<Self>,
+        disk: DiskId,
+        count: u32,
+    ) -> Option<Arc<Table>> {
+        let disk = self.serving.lock().get(&disk).cloned()?;
+        let table = disk.digests.if_ready()?;
+        if table.count() == count {
+            return Some(table);
+        }
+        let host = self.clone();
+        self.node.env.runtime.spawn(Box::pin(async move { drop(host.table(&disk).await) }));
+        None
     }
 
     /// The slices' digests of each partition whose root is not the given one. They cover all that

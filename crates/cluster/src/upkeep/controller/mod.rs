@@ -5,6 +5,7 @@
 
 mod early_reliefs;
 mod liveness;
+mod quotas;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
@@ -14,7 +15,8 @@ use cairn_map::placement::{Obstacles, Reason};
 use cairn_map::{
     Change, Disk, DiskId, Epoch, Map, PartitionId, Presence, Shortfall, placement, registry,
 };
-use futures::future::{join, join_all, select};
+use futures::future::{join_all, join3, select};
+use tokio::sync::Notify;
 
 use self::early_reliefs::EarlyReliefs;
 use self::liveness::Liveness;
@@ -66,6 +68,11 @@ struct Controller<'a> {
 }
 
 impl Host {
+    /// Whether this node held the lease when it last asked.
+    pub fn is_controller(&self) -> bool {
+        self.follower().is_controller()
+    }
+
     /// Acts as the controller whenever this node holds the lease.
     pub(super) async fn stand_for_controller(&self) {
         let lease = self.upkeep.lease;
@@ -85,7 +92,12 @@ impl Host {
                         self.sleep(lease / 3).await;
                     }
                 };
-                let acting = join(Controller::new(self).run(), self.keep_vouching());
+                let has_quota = Notify::new();
+                let acting = join3(
+                    Controller::new(self).run(&has_quota),
+                    self.keep_vouching(),
+                    self.keep_checking_quotas(&has_quota),
+                );
                 select(pin!(renewing), pin!(acting)).await;
                 *self.shortfall.lock() = None;
             }
@@ -113,7 +125,7 @@ impl<'a> Controller<'a> {
         }
     }
 
-    async fn run(mut self) {
+    async fn run(mut self, has_quota: &Notify) {
         let Host { node, upkeep, .. } = self.host;
         let mut reports_due = node.now();
         loop {
@@ -124,6 +136,9 @@ impl<'a> Controller<'a> {
                 if let Ok(reports) = node.env.registry.reports(None).await {
                     self.liveness.hear(reports, node.now(), upkeep);
                     self.doomed = self.find_doomed(&node.map()).await;
+                }
+                if node.map().buckets().any(|it| it.settings.quota_bytes.is_some()) {
+                    has_quota.notify_one();
                 }
                 let expired = self.host.expired_maintenance(&node.map()).await;
                 if let Err(error) = node.follower.propose_each(expired).await {

@@ -87,6 +87,14 @@ fn a_restored_registry_has_the_last_tags_and_no_cors_rules_that_were_replaced() 
 }
 
 #[test]
+fn a_restored_registry_has_the_last_quota() {
+    holds_thanks_to(Rule::Catalogs, async |stage| {
+        let later = Settings { quota_bytes: Some(1 << 30), ..Settings::default() };
+        restore_after_setting(stage, later.clone(), later).await
+    });
+}
+
+#[test]
 fn a_bucket_that_only_full_disks_remember_comes_back_with_its_tags_and_private() {
     holds(async |stage| {
         let backup = Backup::of(&stage).await;

@@ -4,3 +4,4 @@ pub mod bucket_removal;
 pub mod bucket_settings;
 pub mod catalogs;
 pub mod returning_buckets;
+pub mod usage;

@@ -1,18 +1,19 @@
 //! The digests as the store's checkpoints keep them, so that an opening need not read the index.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_map::{PartitionId, Partitioner};
+use cairn_map::{BucketId, PartitionId, Partitioner};
 use cairn_store::{Birth, Key};
 use serde::{Deserialize, Serialize};
 
 use super::{Summary, Table};
+use crate::Usage;
 use crate::key::Kind;
 use crate::message::Digest;
 
 /// Digests that were saved under another are worked out afresh. Raise the first number with any change
-/// to [`SavedDigests`], or to how a key's partition, slice or digest is found.
-const FORMAT: [u8; 2] = [1, Kind::ALL.len() as u8];
+/// to [`SavedDigests`], or to how a key's partition, slice, digest or usage is found.
+const FORMAT: [u8; 2] = [2, Kind::ALL.len() as u8];
 /// The store is locked while they are copied.
 const MAX_DAMAGED_KEYS: usize = 4096;
 
@@ -30,18 +31,25 @@ struct SavedPartition {
     entries: u64,
     objects: Vec<(u8, Digest)>,
     tombstones: Vec<(Birth, u8, (Digest, i64))>,
+    usage: BTreeMap<BucketId, Usage>,
 }
 
 impl SavedPartition {
-    fn of(id: PartitionId, Summary { objects, tombstones, entries }: &Summary) -> Self {
+    fn of(id: PartitionId, Summary { objects, tombstones, entries, usage }: &Summary) -> Self {
         let objects = (0..=u8::MAX).zip(*objects).filter(|(_, it)| *it != Digest::default());
         let tombstones = tombstones.iter().map(|(&(born, slice), &sum)| (born, slice as u8, sum));
-        Self { id, entries: *entries, objects: objects.collect(), tombstones: tombstones.collect() }
+        Self {
+            id,
+            entries: *entries,
+            objects: objects.collect(),
+            tombstones: tombstones.collect(),
+            usage: usage.clone(),
+        }
     }
 
     fn into_summary(self) -> Box<Summary> {
         let mut summary = Summary::empty();
-        summary.entries = self.entries;
+        (summary.entries, summary.usage) = (self.entries, self.usage);
         for (slice, digest) in self.objects {
             summary.objects[usize::from(slice)] = digest;
         }
@@ -101,14 +109,22 @@ mod tests {
         let mut watcher = watcher(2);
         for nth in 0..6 {
             let form = [Form::Object, Form::Tombstone, Form::Damaged][usize::from(nth % 3)];
-            let entry = Appearance { version: Version::from_words([nth.into(); 5]), form };
+            let version = Version::from_words([nth.into(); 5]);
+            let size_bytes = if form == Form::Tombstone { 0 } else { 100 };
+            let entry = Appearance { version, form, size_bytes, extension: Default::default() };
             watcher.changed(&[0, 0, 0, 0, 0, 0, 0, 1, 0, 0, b'a' + nth], None, Some(entry));
         }
         watcher
     }
 
     fn contents(Watcher(table): &Watcher) -> impl PartialEq + use<> {
-        let of = |id| ([0, 2].map(|it| table.slices(id, Epoch(it))), table.entries(id));
+        let of = |id| {
+            (
+                [0, 2].map(|it| table.slices(id, Epoch(it))),
+                table.entries(id),
+                table.usage(id, &[BucketId(1)]),
+            )
+        };
         ([0, 1].map(PartitionId).map(of), table.all_entries(), table.tally.lock().damaged.clone())
     }
 
