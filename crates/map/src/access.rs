@@ -79,6 +79,8 @@ pub enum Privilege {
     Versioning(BucketId),
     /// A bucket's lifecycle rules. To replace them is to withdraw the old ones.
     Lifecycle(BucketId),
+    /// A bucket's lock, likewise.
+    Lock(BucketId),
     /// A bucket's quota. Every change withdraws the old one.
     Quota(BucketId),
 }
@@ -93,6 +95,7 @@ impl Privilege {
             | Self::Tags(id)
             | Self::Quota(id)
             | Self::Lifecycle(id)
+            | Self::Lock(id)
             | Self::Versioning(id) => Some(id),
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,
         }

@@ -29,6 +29,7 @@ mod lifecycle;
 mod listener;
 mod metadata;
 mod metrics;
+mod object_lock;
 mod operations;
 mod parts;
 mod payload;
