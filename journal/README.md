@@ -180,3 +180,4 @@ Only the first three entries were measured with the present rules for safety, or
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
 | [Attacking cold starts and upgrades](attacking-cold-starts-and-upgrades.md) | No answer was wrong. A node that missed the end of `--never-restored` still read by it, and is now fenced. |
 | [Reading the late changes](reading-the-late-changes.md) | Typed notes, the shared flush, the last fixes and the changed tests were read, and not run. No defect was found. |
+| [Usage and quotas](usage-and-quotas.md) | Disks count beside their digests, one member answers for each partition, and the map hears only of crossings. |

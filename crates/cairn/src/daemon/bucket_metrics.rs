@@ -101,19 +101,18 @@ mod tests {
     #[test]
     fn of_many_buckets_only_the_largest_and_the_fullest_have_series() {
         let mut map = Map::new(ClusterId(1), (2, 3));
-        for id in 1..=1000 {
-            let (name, access) = (format!("bucket-{id}"), Default::default());
-            let setting = Setting::Quota((id <= 500).then_some(600));
-            map.apply(&[
-                Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access },
-                Change::Configure { bucket: BucketId(id), setting },
-            ])
-            .unwrap();
+        let mut buckets = std::collections::BTreeMap::new();
+        for bytes in 1..=1000 {
+            let (name, access) = (format!("bucket-{bytes}"), Default::default());
+            map.apply(&[Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access }])
+                .unwrap();
+            let bucket = map.bucket_named(&format!("bucket-{bytes}")).unwrap().id;
+            let setting = Setting::Quota((bytes <= 500).then_some(600));
+            map.apply(&[Change::Configure { bucket, setting }]).unwrap();
+            buckets.insert(bucket, Usage { objects: 1, bytes });
         }
-        let buckets =
-            (1..=1000).map(|id| (BucketId(id), Usage { objects: 1, bytes: id })).collect();
         let figures = Figures::of(&map, &ClusterUsage { buckets, uncounted_partitions: 0 });
-        assert!(figures.named.iter().map(|it| it.0.id.0).eq((401..=500).chain(901..=1000).rev()));
+        assert!(figures.named.iter().map(|it| it.1.bytes).eq((401..=500).chain(901..=1000).rev()));
         assert_eq!(figures.total, Usage { objects: 1000, bytes: 500_500 });
     }
 }
