@@ -28,4 +28,17 @@ The study's design stored nothing, as every opening then read the whole index. T
 - After a split, partitions are uncounted until their disks have read their indexes again, as they must for the digests.
 - A refused request looks at the latest map first, as every denial does.
 
+## Measured
+
+One run on four processes with 256 partitions, in the dev profile, on a machine with a load of 200 on 32 cores.
+
+| What | Time |
+|---|---|
+| `GET /v1/usage`, one empty bucket, 21 calls | median 2.9 ms, worst 8 ms |
+| The same, 300 buckets and 6,000 objects; the totals were exact | median 4.4 ms, worst 45 ms |
+| From the put that reaches a quota to the first refusal | 0.3, 2.0 and 2.0 s |
+| From the delete to the first put that is taken | 2.0 s, three times |
+
+The scene counts all the while through crashes, a drain and a split. On 24 seeds, 3,139 counts had every partition and were exact, and 279 said that they lacked some. The random runs set no quota.
+
 Nothing was run with more than five nodes.

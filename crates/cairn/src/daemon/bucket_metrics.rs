@@ -94,7 +94,7 @@ impl Collector for BucketMetrics {
 
 #[cfg(test)]
 mod tests {
-    use cairn_map::{BucketId, Change, ClusterId, Setting};
+    use cairn_map::{Change, ClusterId, Setting};
 
     use super::*;
 
