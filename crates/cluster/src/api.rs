@@ -99,6 +99,12 @@ pub(crate) enum ObjectExtension {
     Locked(ObjectLock),
 }
 
+impl ObjectExtension {
+    pub(crate) fn is_marker(extension: &Extension) -> bool {
+        !extension.is_empty() && extension.get() == Some(Self::DeleteMarker)
+    }
+}
+
 impl From<ObjectExtension> for Extension {
     fn from(extension: ObjectExtension) -> Self {
         Self::of(&extension).expect("it has 15 bytes at most")
@@ -146,8 +152,7 @@ impl ObjectInfo {
 
     /// Whether it is a delete marker.
     pub fn is_marker(&self) -> bool {
-        let extension = &self.attributes.extension;
-        !extension.is_empty() && extension.get() == Some(ObjectExtension::DeleteMarker)
+        ObjectExtension::is_marker(&self.attributes.extension)
     }
 }
 

@@ -81,6 +81,8 @@ pub enum Privilege {
     Lifecycle(BucketId),
     /// A bucket's lock, likewise.
     Lock(BucketId),
+    /// A bucket's quota. Every change withdraws the old one.
+    Quota(BucketId),
 }
 
 impl Privilege {
@@ -91,6 +93,7 @@ impl Privilege {
             | Self::PublicRead(id)
             | Self::Cors(id)
             | Self::Tags(id)
+            | Self::Quota(id)
             | Self::Lifecycle(id)
             | Self::Lock(id)
             | Self::Versioning(id) => Some(id),

@@ -26,6 +26,8 @@ pub enum Setting {
     Lifecycle(Lifecycle),
     /// See [`Settings::lock`].
     Lock(Option<BucketLock>),
+    /// See [`Settings::quota_bytes`].
+    Quota(Option<u64>),
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
@@ -43,7 +45,9 @@ impl Setting {
     pub fn after_restore(&self) -> AfterRestore {
         match self {
             Self::PublicRead(_) | Self::Cors(_) | Self::Lifecycle(_) => AfterRestore::Off,
-            Self::Tags(_) | Self::Versioning(_) | Self::Lock(_) => AfterRestore::Kept,
+            Self::Tags(_) | Self::Versioning(_) | Self::Lock(_) | Self::Quota(_) => {
+                AfterRestore::Kept
+            }
         }
     }
 
@@ -56,6 +60,7 @@ impl Setting {
             Self::Versioning(_) => Privilege::Versioning(bucket),
             Self::Lifecycle(_) => Privilege::Lifecycle(bucket),
             Self::Lock(_) => Privilege::Lock(bucket),
+            Self::Quota(_) => Privilege::Quota(bucket),
         }
     }
 
@@ -67,7 +72,7 @@ impl Setting {
     /// How much of the map its value takes.
     pub fn size_bytes(&self) -> usize {
         match self {
-            Self::PublicRead(_) | Self::Versioning(_) | Self::Lock(_) => 0,
+            Self::PublicRead(_) | Self::Versioning(_) | Self::Lock(_) | Self::Quota(_) => 0,
             Self::Cors(bytes) | Self::Tags(bytes) => bytes.len(),
             Self::Lifecycle(rules) => rules.size_bytes(),
         }
@@ -95,12 +100,18 @@ pub struct Settings {
     /// Off by default, as in S3: it cannot be undone, and any writer can then make data undeletable.
     /// Turn it on for what must outlast a stolen owner's key. See `journal/object-lock.md`.
     pub lock: Option<BucketLock>,
+    /// Once it holds so much, it takes no new data.
+    ///
+    /// Off by default, as no size suits every bucket. Set it to keep one bucket from filling the
+    /// cluster. See `journal/usage-and-quotas.md`.
+    pub quota_bytes: Option<u64>,
 }
 
 impl Settings {
     /// Each setting, whether it is on or off.
     pub fn all(&self) -> impl Iterator<Item = Setting> + use<> {
-        let Self { public_read, cors, tags, versioning, lifecycle, lock } = self.clone();
+        let Self { public_read, cors, tags, versioning, lifecycle, lock, quota_bytes } =
+            self.clone();
         [
             Setting::PublicRead(public_read),
             Setting::Cors(cors),
@@ -108,6 +119,7 @@ impl Settings {
             Setting::Versioning(versioning),
             Setting::Lifecycle(lifecycle),
             Setting::Lock(lock),
+            Setting::Quota(quota_bytes),
         ]
         .into_iter()
     }
@@ -121,6 +133,7 @@ impl Settings {
             Setting::Versioning(it) => Setting::Versioning(replace(&mut self.versioning, it)),
             Setting::Lifecycle(it) => Setting::Lifecycle(replace(&mut self.lifecycle, it)),
             Setting::Lock(it) => Setting::Lock(replace(&mut self.lock, it)),
+            Setting::Quota(it) => Setting::Quota(replace(&mut self.quota_bytes, it)),
         }
     }
 
@@ -151,6 +164,7 @@ mod tests {
                 .prop_map(Setting::PublicRead),
             value().prop_map(Setting::Cors),
             value().prop_map(Setting::Tags),
+            prop::option::of(0..3_u64).prop_map(Setting::Quota),
             (0..3_usize)
                 .prop_map(|it| Setting::Lifecycle(Lifecycle(vec![Default::default(); it].into()))),
             prop::sample::select(&[Versioning::Enabled, Versioning::Suspended][..])

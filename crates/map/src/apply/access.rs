@@ -70,6 +70,7 @@ impl Map {
             | Privilege::Lifecycle(_)
             | Privilege::Tags(_)
             | Privilege::Lock(_)
+            | Privilege::Quota(_)
             | Privilege::Versioning(_) => self
                 .setting_under(privilege)
                 .map_or(Ok(()), |(bucket, setting)| self.configure(bucket, &setting.off())),

@@ -55,7 +55,7 @@ impl Map {
                 self.begin_mode(id, mode_changes.first)?;
             }
         }
-        let old = self.bucket_mut(id)?.settings.replace(new.clone());
+        let old = self.bucket_mut(id)?.set(new.clone());
         let (privilege, off) = (new.privilege(id), new.off());
         // All the answers of one quorum are given under the same rules, as in one mode.
         if matches!(new, Setting::Lifecycle(_)) && old != *new {
@@ -80,7 +80,7 @@ impl Map {
             // This map has missed changes, and cannot tell when the first was.
             self.begin_mode(id, Epoch(0))?;
         }
-        self.bucket_mut(id)?.settings.replace(kept.clone());
+        self.bucket_mut(id)?.set(kept.clone());
         self.withdrawals.insert(kept.privilege(id), count);
         // A map that had forgotten the lock may have let versioning be suspended since.
         if self.bucket(id).is_some_and(|it| self.keeps_versioning(it)) {
