@@ -172,7 +172,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [A survivor that crashes](a-survivor-that-crashes.md) | It cannot serve, as a restore looks the same. |
 | [An outage does not lean on etcd](an-outage-does-not-lean-on-etcd.md) | Requests share paced reads, and a late call has its member of etcd probed. |
 | [Seals in a large cluster](seals-in-a-large-cluster.md) | One change for each disk, recorded at times that all nodes share. |
-| [A vote for a full disk](a-vote-for-a-full-disk.md) | After a crash it votes again and stays behind, if neither peer has a mark. |
+| [A vote for a full disk](a-vote-for-a-full-disk.md) | Under `--never-restored` it votes again after a crash and stays behind, if neither peer has a mark. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
 | [Rare seeds](three-rare-seeds.md) | Two were Cairn's faults, and the others those of its checkers. |

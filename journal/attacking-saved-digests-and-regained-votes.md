@@ -31,7 +31,7 @@ The logs show 42 restored digests, 3,170 lengthenings, 5 repairs in bulk, 218 ge
 
 The scenes on digests and votes fail on all 24 seeds if replay forgets a replaced tombstone, or the map leaves out its conditions on marks.
 
-**A vote without catching up.** `RegainVote` is refused for a disk that is known to be old or empty. One that was restored so recently that nothing shows it does get its vote, if it is full. Both peers then have every write, so no answer is wrong.
+**A vote without catching up.** `RegainVote` is refused for a disk that is known to be old or empty. One that was restored so recently that nothing shows it does get its vote, if it is full. Both peers then have every write, so no answer is wrong. [That has since been ended](a-vote-for-a-full-disk.md#only-where-nothing-is-ever-restored), and the scene now demands that it does not vote.
 
 **Summaries leak no room.** With `summary_ratio` at 0 there is no bound, and an emptied store rightly kept a summary that nobody had taken over. With any other ratio an empty index keeps none.
 Each checkpoint frees the last one's, which a test now holds over 100 openings, against a disk with no summaries.

@@ -35,7 +35,7 @@ After a restart it then got no vote back. Four cures failed.
 - Rounds too stop short of the headroom. The room is then kept, but no round ends, so the vote stays away: again 24 of 24.
 
 So the trouble was that a disk had to have every tombstone to get its vote back. It cannot simply skip those of keys that it lacks. It would then count as complete, and as a survivor beside an old image it would let a deleted value return.
-It now [gets its vote back and stays behind](../a-vote-for-a-full-disk.md), if neither other member has a mark. Test: `a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys`.
+Under `--never-restored` it now [gets its vote back and stays behind](../a-vote-for-a-full-disk.md), if neither other member has a mark. Test: `a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys`.
 
 ### Deletes that free nothing
 

@@ -20,7 +20,9 @@ fn the_package_has_the_binary_and_a_unit_that_agrees_with_the_guide() {
     assert!(unit.contains("\nExecStart=/usr/bin/cairn node --config /etc/cairn/%i.toml\n"));
     assert!(unit.contains("\nUser=cairn\n"));
     let guide = fs::read_to_string(repository().join("docs/operation.md")).unwrap();
-    for words in ["--chown=cairn:cairn cairn-cluster/nodes/", ":/etc/cairn/\n", "--now cairn@n1"] {
+    for words in
+        ["--chown=cairn:cairn cairn-cluster/machines/n1/", ":/etc/cairn/\n", "--now cairn@n1"]
+    {
         assert!(guide.contains(words), "the guide lacks {words}");
     }
 

@@ -3,7 +3,7 @@
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
-from datetime import datetime, timedelta, timezone
+from datetime import UTC, datetime, timedelta
 from email.utils import parsedate_to_datetime
 
 from intruders import Key
@@ -12,7 +12,7 @@ from versioning import VersionedTest, tags
 from wire import Signed
 
 DAY_S = 1
-MIDNIGHT = datetime(2100, 1, 1, tzinfo=timezone.utc)
+MIDNIGHT = datetime(2100, 1, 1, tzinfo=UTC)
 TEMPORARY = {"Key": "mark", "Value": "temporary"}
 
 
@@ -107,7 +107,7 @@ class Rules(LifecycleTest):
             expiration = f"<Expiration><Date>9999-12-{day}T23:00:00-01:00</Date></Expiration>"
             xml = f'<LifecycleConfiguration>&#13;<Rule xmlns=""><Status>Enabled</Status>{expiration}</Rule></LifecycleConfiguration>'
             self.assertEqual(Signed("PUT", f"/{self.bucket}?lifecycle", xml.encode()).send().status, status)
-            self.assertEqual(self.rules()[0]["Expiration"], {"Date": datetime(9999, 12, 31, tzinfo=timezone.utc)})
+            self.assertEqual(self.rules()[0]["Expiration"], {"Date": datetime(9999, 12, 31, tzinfo=UTC)})
 
     def test_only_an_owner_reads_or_changes_them(self):
         self.set_rules(after(7), s3=Key("owner", self.bucket).s3)

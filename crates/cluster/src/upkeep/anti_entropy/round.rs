@@ -226,6 +226,9 @@ impl Rounds<'_> {
     }
 
     /// Gets the disk's vote back where both peers were heard, and only a lack of room keeps it behind.
+    ///
+    /// An old disk must catch up before it votes. Where machines may be restored, one that has crashed
+    /// cannot be told from an old one, so it waits.
     async fn regain_votes(
         &self,
         map: &Map,
@@ -236,7 +239,8 @@ impl Rounds<'_> {
         let is_due = |&&Assignment { partition, ref sources }: &&Assignment| {
             let mut refusals =
                 sources.iter().filter_map(|&it| failures.get(&(partition, it))).peekable();
-            refusals.peek().is_some()
+            map.is_never_restored()
+                && refusals.peek().is_some()
                 && refusals.all(|why| matches!(why, Refusal::Full | Refusal::TooLarge))
                 && sources.len() == REPLICAS - 1
                 && map.may_vote_while_behind(partition, disk, began)

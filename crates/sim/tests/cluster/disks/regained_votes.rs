@@ -52,7 +52,7 @@ async fn expect_from_a_and_c_once_there_is_room(stage: &Stage, value: Value) -> 
 
 /// Only B has the put. A and C would make a quorum without it.
 #[test]
-fn a_full_disk_that_was_restored_unnoticed_has_no_vote_until_both_peers_have_every_write() {
+fn a_full_disk_that_was_restored_unnoticed_has_no_vote_until_it_has_caught_up() {
     holds_with(seldom_sealed, async |stage| {
         let rounds = stage.hold_rounds(A);
         let value = restore_c_and_fill_it(&stage, [A], false).await;
@@ -60,15 +60,19 @@ fn a_full_disk_that_was_restored_unnoticed_has_no_vote_until_both_peers_have_eve
         stage.probe().await;
         assert!(!c_votes(&stage));
         drop(rounds);
-        until("C votes", || c_votes(&stage)).await?;
-        assert!(stage.disk(C).behind.contains(PARTITION) && stage.disk(A).is_unmarked(PARTITION));
+        sleep(ms(10_000)).await;
+        assert!(!c_votes(&stage) && stage.disk(A).is_unmarked(PARTITION));
         expect_from_a_and_c_once_there_is_room(&stage, value).await
     });
 }
 
 #[test]
 fn a_full_disk_that_is_known_to_be_old_has_no_vote_until_it_has_caught_up() {
-    holds_with(seldom_sealed, async |stage| {
+    let never_restored = |layout: &mut Layout| {
+        seldom_sealed(layout);
+        layout.is_never_restored = true;
+    };
+    holds_with(never_restored, async |stage| {
         let rounds = stage.hold_rounds(A);
         let value = restore_c_and_fill_it(&stage, [A], true).await;
         drop(rounds);

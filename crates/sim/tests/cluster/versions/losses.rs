@@ -115,7 +115,7 @@ fn so_is_a_deleted_marker_and_no_delete_says_that_it_was_there() {
     is_disputed_when_it_returns(async |stage| {
         let writer = stage.client(WRITER);
         writer.delete(KEY).await.expect("all is well");
-        writer.known_ids(KEY)[1]
+        writer.known_ids(KEY).pop().expect("it has versions")
     });
 }
 
