@@ -10,6 +10,9 @@ Fixing CI's seeds would have hidden the fault, and was not done.
 | `cluster` 506062479128434, at 46b4e6e8 | A history of versions was too tangled to check | The checker's | It passes over orders that cannot matter |
 | `cluster` 523194906605798, at 2dacc4fa | A settled key was not served from one copy | The oracle's | Its two periods begin when the storm's last stall has ended |
 | `cluster --versions always` 536590448813907 | Two deletes by id each said that they had found one marker | The cluster's | The delete of a disputed marker does not say what it found |
+| `lifecycle --versions always --locks never` 58, at 4ff45f50 | A version was said to have expired early | The oracle's | Only a tombstone that follows the version's own entry can be an expiry |
+
+**The version that had not expired.** All three disks had gone back to before it, and an operator had given it up. A sweep later ended the claim of its put with a tombstone, which the oracle took for an expiry.
 
 **The marker.** An old disk brought back a marker that had been deleted, and it was rightly disputed, so no read showed it. But its second delete answered with `x-amz-delete-marker: true`.
 

@@ -14,7 +14,7 @@ use cairn_bench::history::{Action, Condition, Outcome};
 use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{ObjectInfo, Position, VersionId};
 use cairn_map::{Expiration, LifecycleRule};
-use cairn_store::Key;
+use cairn_store::{Key, Version};
 
 use super::stacks::first_lapse;
 use super::{Line, Request, Sight, model_id, model_version};
@@ -41,6 +41,9 @@ struct Stored {
     flushed: Duration,
     /// When a drive first had a tombstone in its place. Unknown for a null version.
     deleted: Option<Duration>,
+    /// Whether that followed its own entry, as an expiry's must. A sweep that ends a rotten claim writes
+    /// a tombstone where the members have no entry.
+    was_found: bool,
     /// The conditional deletes that may have been written over it, and when each was first flushed.
     covered_by: Vec<(Position, Duration)>,
 }
@@ -127,7 +130,9 @@ impl Expiries {
             self.enter(world, version, due.max(deleted), None);
         }
 
-        let is_ours = |&at: &Duration| !world.stacks.was_delete_sent(null, info.version_id, at);
+        let is_ours = |&at: &Duration| {
+            version.was_found && !world.stacks.was_delete_sent(null, info.version_id, at)
+        };
         let Some(deleted) = version.deleted.filter(is_ours) else { return Ok(()) };
         let covers = |it: &Stored| {
             due_beneath(it).is_some_and(|due| due <= deleted)
@@ -206,7 +211,11 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
             let versions = names.entry(key::null_of(register)).or_default();
             let Some(info) = ObjectInfo::of(stat).map(|it| ObjectInfo { version_id, ..it }) else {
                 let deleted = versions.get_mut(&position).filter(|_| version_id != VersionId::Null);
-                deleted.into_iter().for_each(|it| _ = it.deleted.get_or_insert(state.since));
+                if let Some(it) = deleted.filter(|it| it.deleted.is_none()) {
+                    let write = |it: Version| (it.epoch, it.counter, it.writer);
+                    (it.deleted, it.was_found) =
+                        (Some(state.since), write(stat.version) == write(it.info.version));
+                }
                 continue;
             };
             versions.entry(position).or_insert_with(|| {
@@ -223,6 +232,7 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
                     written,
                     flushed: state.since,
                     deleted: None,
+                    was_found: false,
                     covered_by: Vec::new(),
                 }
             });
