@@ -177,6 +177,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
 | [Rare seeds](three-rare-seeds.md) | Two were Cairn's faults, and the others those of its checkers. |
 | [Attacking rights and setup](attacking-rights-and-setup.md) | Nothing led out of a prefix. A policy could be made costly, and a version id got round a `Deny`. |
+| [Attacking expiry and locks](attacking-expiry-and-locks.md) | Nothing expired wrongly or got past a lock. One date in a rule ended nodes, and a misplaced prefix was skipped. |
 | [Rare seeds](three-rare-seeds.md) | One was the store's fault, and the others those of its checkers. |
 | [Setting up, and the console](setting-up-and-the-console.md) | `--set` edits files in place, certificates follow their files, and the node decides what is red. |
 | [Passes over the whole index](passes-over-the-index.md) | Digests are kept in checkpoints, and tombstones are sought in the newest runs. |
