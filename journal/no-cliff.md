@@ -79,7 +79,7 @@ Misses are bold below. No request failed unless said. Runs are of 60 s, but of 4
 - The elevator is unchanged, so that 142 now held with the write cache on shows only that the machine was quiet. It has 2 to 6 ms to spare.
 - On twelve disks, nearly all failures whose cause was kept were 507: some of those small disks are full at a mean of 85%. The rebuilds copied 435 to 1,023 MB in their 40 s, and did not finish.
 - **The cause of the 3,152 was not kept.** That run was 86% full. The count is about that of all puts to the dead disk's partitions. `coordinator/room.rs` refuses those if a silent member was last nearly full,
-  and the other two have under an eighth free. That is inferred from the code, and was not tested.
+  and the other two have under an eighth free. A scene, now among the known issues, shows that refusal. That it caused these failures is only inferred.
 
 ## What it costs
 

@@ -591,3 +591,19 @@ fn a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys() {
 fn known_issue_a_full_disk_gets_no_vote_back_after_many_deletes_of_absent_keys() {
     a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150, false);
 }
+
+#[test]
+#[should_panic(expected = "all say: only one node is away, and a put gives Some(Unavailable)")]
+fn known_issue_puts_fail_while_a_nearly_full_disk_is_away_and_the_others_are_well_filled() {
+    holds(async |stage| {
+        let capacity_bytes = stage.machine(A).replicas()[0].store.stats().capacity_bytes;
+        for (node, free_percent) in [(A, 10), (B, 10), (C, 3)] {
+            fill(&stage, node, capacity_bytes * free_percent / 100).await;
+        }
+        stage.client(WRITER).put("before", 100).await.expect("all have room");
+        stage.machine(C).crash(Crash::Power);
+        let error = stage.client(WRITER).put("after", 100).await.err();
+        assert!(error.is_none(), "only one node is away, and a put gives {error:?}");
+        Ok(())
+    });
+}
