@@ -12,6 +12,7 @@ pub struct Branch {
     /// Which history.
     pub timeline: Timeline,
     /// For each partition, the last epoch of that history in which it was written.
+    #[serde(deserialize_with = "crate::timeline::entry_by_entry")]
     pub written: OrdMap<PartitionId, Epoch>,
 }
 

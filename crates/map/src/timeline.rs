@@ -3,10 +3,11 @@
 //! Each disk keeps the timeline of the maps that it has served under. So two disks can tell where
 //! their histories parted, even if every map that knew of either has been lost.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::history::TRAIL_EPOCHS;
 use crate::{Epoch, Landmark, Map};
@@ -22,10 +23,22 @@ pub struct Timeline {
     /// The epochs that its leaps and rebuilds skipped. These tell histories apart however old they are.
     pub skips: Vec<Range<Epoch>>,
     /// Of its latest epochs, each block under its first epoch.
+    #[serde(deserialize_with = "entry_by_entry")]
     pub digests: OrdMap<Epoch, DigestBlock>,
     /// The latest epochs in which disks opened, by their number in this history. They go back much
     /// further than the digests, and a machine that was restored from an image has opened its disks.
+    #[serde(deserialize_with = "entry_by_entry")]
     pub openings: OrdMap<u64, Landmark>,
+}
+
+/// Reads an `OrdMap` of a message. Its own reader reserves room for as many entries as the bytes claim.
+pub(crate) fn entry_by_entry<'de, D, K, V>(from: D) -> Result<OrdMap<K, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    BTreeMap::<K, V>::deserialize(from).map(OrdMap::from_iter)
 }
 
 impl Timeline {
