@@ -11,6 +11,10 @@ Fixing CI's seeds would have hidden the fault, and was not done.
 | `cluster` 523194906605798, at 2dacc4fa | A settled key was not served from one copy | The oracle's | Its two periods begin when the storm's last stall has ended |
 | `cluster --versions always` 536590448813907 | Two deletes by id each said that they had found one marker | The cluster's | The delete of a disputed marker does not say what it found |
 | `lifecycle --versions always --locks never` 58, at 4ff45f50 | A version was said to have expired early | The oracle's | Only a tombstone that follows the version's own entry can be an expiry |
+| `cluster` 301023246064482, at 232d6a0c | A former member dropped the only copy of a version | The oracle's | A put that is still under way may send it anew |
+
+**The put that was sent anew.** Its node had stalled, with one copy on a disk that then left the partition. That disk dropped the copy, as a later claim had passed it over. The put went on, reached all three members, and only then answered.
+The oracle now allows that, but only if two further drives flush the version after the drop and before the first answer that names it.
 
 **The version that had not expired.** All three disks had gone back to before it, and an operator had given it up. A sweep later ended the claim of its put with a tombstone, which the oracle took for an expiry.
 
