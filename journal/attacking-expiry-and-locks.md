@@ -62,3 +62,19 @@ Two of its rounds were then run side by side with the older build. The table has
 | 800 KiB, one pair | 93% | 70% |
 
 So the two are alike on a quieter machine. On a starved one the newer did worse in each of three pairs, which is too few to tell a regression from chance.
+
+## Again, on aca931b
+
+- **The check of the promises:** 1,523,166 requests and 820 faults. No answer was wrong, and every round healed. **One delete got 507**, of an absent key on disks that were 94% full.
+  That fits [a known issue](bugs/deletes-of-absent-keys-fill-the-headroom.md#deletes-that-free-nothing). The abort of an upload with no parts got 507 just before it.
+- **`overload`** passed all four rounds, in one run. Nothing had been done about it, so the failure above stands.
+- **`crash-in-flight` has no result.** Its second try, on 4ff45f5, was still running after 800 s. `last-commit-rots` passed at its second.
+- **Expiry and locks:** 70,000 more requests and 28 faults. One overdue object was read 8 ms after its rule's removal was acknowledged, and was gone later. The other 119 of its pass had gone by then.
+  The manual allows that for a delete that was on its way. The record fits that, but cannot prove it.
+- **Usage and quotas**, in those runs. Of 3,153 counts of a bucket that nobody changed, ten were too low and said so, and the others were exact. No put got into a bucket at its quota, and none was refused one byte below it.
+  Refusals began and ended within 6.5 s. The counts matched the listings after the faults, a restart, a power cut and a wipe. No split was tried.
+
+Two oracles were changed for [rare seeds](three-rare-seeds.md), and were only read. Each now passes one case that it refused before.
+
+- That of expiries skips a tombstone which does not follow the version's own entry. Every expiry's does, so none escapes. It could also have demanded that the version had been given up.
+- That of last copies lets a disk drop a version that two further drives then flush, before any answer names it. So no acknowledged or read version is excused.
