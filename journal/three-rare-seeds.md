@@ -12,10 +12,11 @@ Fixing CI's seeds would have hidden the fault, and was not done.
 | `cluster --versions always` 536590448813907 | Two deletes by id each said that they had found one marker | The cluster's | The delete of a disputed marker does not say what it found |
 | `lifecycle --versions always --locks never` 58, at 4ff45f50 | A version was said to have expired early | The oracle's | Only a tombstone that follows the version's own entry can be an expiry |
 | `cluster` 301023246064482, at 232d6a0c | A former member dropped the only copy of a version | The oracle's | A put that is still under way may send it anew |
-| `cluster` 374352566501593, at 8203378f | A disk dropped a tombstone while a member had the value beneath it | The oracle's | A disk that went back need not end a dispute |
+| `cluster` 374352566501593, at 8203378f | A disk dropped a tombstone while a member had the value beneath it | The oracle's | A tombstone that a fault brought back need not end a dispute |
 
 **The tombstone that came back.** The members had dropped it long before. An old disk then revived the value, which was disputed, and a new member copied the dispute. Another restore brought the tombstone back, and its disk dropped it again.
 The value stayed disputed, as it was before that restore, so no read showed it. The oracle had allowed a revived value only on a harmed drive.
+The first fix excused any drive that had ever been spoilt. Its reader saw that this would hide the early drop of a fresh delete, so a fault must now have brought back this very tombstone.
 
 **The put that was sent anew.** Its node had stalled, with one copy on a disk that then left the partition. That disk dropped the copy, as a later claim had passed it over. The put went on, reached all three members, and only then answered.
 The oracle now allows that, but only if two further drives flush the version after the drop and before the first answer that names it.
