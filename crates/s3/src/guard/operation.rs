@@ -11,6 +11,7 @@ use super::permit::Need;
 use super::query::Query;
 use super::unbuilt::{Subresource, Unset};
 use crate::object_lock::{BYPASS, ENABLE, LEGAL_HOLD, LIFT_HOLD, MODE, UNTIL};
+use crate::text::IF_VERSION;
 
 /// What a request's path names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -108,7 +109,16 @@ const READ: Operation = Operation {
 pub const PUT: Operation = Operation {
     input: Input::Payload,
     stores_headers: true,
-    headers: &["if-match", "if-none-match", "x-amz-acl", "x-amz-tagging", LEGAL_HOLD, MODE, UNTIL],
+    headers: &[
+        "if-match",
+        "if-none-match",
+        "x-amz-acl",
+        "x-amz-tagging",
+        IF_VERSION,
+        LEGAL_HOLD,
+        MODE,
+        UNTIL,
+    ],
     ..on(Target::Object, "PUT", "PutObject", WRITER)
 };
 
@@ -220,6 +230,7 @@ pub static OPERATIONS: &[Operation] = {
                 "x-amz-if-match-last-modified-time",
                 "x-amz-if-match-size",
                 BYPASS,
+                IF_VERSION,
                 LIFT_HOLD,
             ],
             ..on_version("DELETE", "DeleteObject", WRITER)
@@ -241,7 +252,7 @@ pub static OPERATIONS: &[Operation] = {
         Operation {
             input: Input::PartList,
             selectors: &["uploadId"],
-            headers: &["if-match", "if-none-match", "x-amz-mp-object-size"],
+            headers: &["if-match", "if-none-match", "x-amz-mp-object-size", IF_VERSION],
             ..on(Object, "POST", "CompleteMultipartUpload", WRITER)
         },
         Operation {
