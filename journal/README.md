@@ -37,7 +37,6 @@ that passed all its tests could still lose data.
 | [Healthy disks left behind](healthy-disks-left-behind.md) | A streamed put no longer drops a disk merely for being marked behind, which had kept it so. **Later** busy hard disks were [marked behind again](what-safety-costs.md#healthy-disks-that-are-recorded-as-behind), for a reason not yet known. |
 | [Placement](placement.md) | A table that is kept even by apportionment, and not a hash. The worst disk is within 1.4% of its share. |
 | [Sharing node triples](sharing-node-triples.md) | Three of 150 nodes lost at once lose data with a chance of 1%, not 11%. Such a loss is that much larger. |
-| [Room at 85% full](room-at-85-percent.md) | Shared chunks count once, well-filled disks are evened out, a rebuild leaves small disks room for puts, and a nearly full disk that is away fails none. |
 | [Moving seats before a disk is full](moving-seats-before-a-disk-is-full.md) | A disk over 93% full gives seats to those that stay within 90%. |
 | [The registry](registry.md) | A digest is chained through the map's changes, and each node keeps one watch open on etcd. |
 | [When the registry forgets](when-the-registry-forgets.md) | The first node to notice a restored registry ends its log. The race that this left was **later** [closed](two-histories.md). |
@@ -101,7 +100,6 @@ Only the first three entries were measured with the present rules for safety, or
 | [The main number on real processes](the-main-number-on-real-processes.md) | A full hard disk holds 35 operations a second, not the simulated 50. Later fixes cost about 8% on `thumbnails`. |
 | [Measuring full disks](measuring-full-disks.md) | Disks are held at a true 85%. The new layout keeps the limits at 142 with the write cache off, and at 120 with it on. 160 held at first, and missed in one later run of three. |
 | [No cliff](no-cliff.md) | An overload of hard disks outlived its cause, as large requests timed out and came again. Each disk now sheds by itself. No change to the elevator reached 180. |
-| [Long runs wait their turn](long-runs-wait-their-turn.md) | Overdue runs made the tails, and moves filled the write window. 180 now holds in simulation, and on real processes only with the write cache off. |
 | [Which tuning pays](which-tuning-pays.md) | The overload detector stays whole, and the throttle on copies loses its control loop. A rebuild on hard disks misses the latency limits. |
 | [A drive's mechanics](a-drives-mechanics.md) | With a realistic model, full disks keep the limits at 50 to 70 operations a second, and not at the target of 142. |
 | [Room for large bodies](room-for-large-bodies.md) | In a model, giving large bodies small extents of their own cuts the bytes moved from 2.6 to 0.3. Not built. |
@@ -111,7 +109,6 @@ Only the first three entries were measured with the present rules for safety, or
 | [What a small request costs](cpu-per-request.md) | Fewer wake-ups and packets gained three tenths. Two of its changes to the store's lock were **later** [removed](threads-that-share-memory.md). |
 | [The time of a write](the-time-of-a-write.md) | Most of it is not in the device. Both changes that it kept were **later** removed: [receipts](keeping-the-last-copy.md), and [zeros ahead of the log](which-of-the-stores-tuning-pays.md). |
 | [Many small cuts](many-small-cuts.md) | A failure: they saved 2 to 5% on a busy machine, and nothing that showed on a quiet one. |
-| [What a request costs now](what-a-request-costs-now.md) | A miss: flash is still slower than at 0.1.0, and the profile-guided build crashes the compiler. |
 | [Large objects on flash](large-objects-on-flash.md) | The device is the limit. Objects are cached as they are put, and batches are built in huge pages. |
 | [Hard disks](hard-disks.md) | An elevator, commits in turns, and a cache that weighs size reached 142 operations a second. For disks that are not nearly empty, that figure was [**overturned**](a-drives-mechanics.md). |
 | [Choosing a disk](choosing-a-disk.md) | A read goes to the replica with the shortest wait. Its figures for full disks were [**overturned**](a-drives-mechanics.md), and two of its rules for them [deleted](which-of-the-stores-tuning-pays.md). |
@@ -141,7 +138,6 @@ Only the first three entries were measured with the present rules for safety, or
 | [A second place for a salvaged value](a-second-place-for-a-salvaged-value.md) | A value that cannot be read just then is kept under a key of its own, if an older one is salvaged already. |
 | [Checking the promises again](checking-the-promises-again.md) | After [the fixes](bugs/README.md), a verdict on each of 86 promises. At the last outside check 43 were broken, and each names its cause. |
 | [Checking the promises with versions](checking-the-promises-with-versions.md) | Versions, lone disks, small extents and upgrades under faults: no loss or wrong answer in 6.6 million requests. Six staged cases fail. |
-| [Checking the promises for the release](checking-the-promises-for-the-release.md) | Shared claims, linked copies and the upgrade to level 3: no loss or wrong answer was seen. The outside judge found an ETag that had changed, which is mended. |
 | [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |
 | [The seeds that still fail](the-seeds-that-still-fail.md) | Eight campaigns took the failures from one run in 30,000 to one in 300,000. What each was, and which are open. |
 | [A stranger's reading](a-strangers-reading.md) | A newcomer traced a put, a garbage collection and a shed request. Every pointer was right, but ten statements were not. |
@@ -176,17 +172,14 @@ Only the first three entries were measured with the present rules for safety, or
 | [A survivor that crashes](a-survivor-that-crashes.md) | It cannot serve, as a restore looks the same. |
 | [An outage does not lean on etcd](an-outage-does-not-lean-on-etcd.md) | Requests share paced reads, and a late call has its member of etcd probed. |
 | [Seals in a large cluster](seals-in-a-large-cluster.md) | One change for each disk, recorded at times that all nodes share. |
-| [A rack's loss at 150 nodes, and at 1,000](a-rack-at-150-nodes.md) | Right answers at a near flat cost. The latency limits were missed, and 1,000 nodes did not start. |
 | [A vote for a full disk](a-vote-for-a-full-disk.md) | Under `--never-restored` it votes again after a crash and stays behind, if neither peer has a mark. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
-| [A batch of deletes shares its thread](a-batch-shares-its-thread.md) | Its names are matched against a policy first, a millisecond at a time. |
 | [Narrower rights](narrower-rights.md) | Prefixes are kept apart from whole grants, and temporary credentials carry their policy. |
 | [Rare seeds](three-rare-seeds.md) | Two were Cairn's faults, and the others those of its checkers. |
 | [Attacking rights and setup](attacking-rights-and-setup.md) | Nothing led out of a prefix. A policy could be made costly, and a version id got round a `Deny`. |
 | [Attacking expiry and locks](attacking-expiry-and-locks.md) | Nothing expired wrongly or got past a lock. One date in a rule ended nodes, and a misplaced prefix was skipped. |
-| [A failed put without a quorum](a-failed-put-without-a-quorum.md) | The marks can stand in for two voters. One case is left, as its cure could lose data. |
+| [Rare seeds](three-rare-seeds.md) | One was the store's fault, and the others those of its checkers. |
 | [Setting up, and the console](setting-up-and-the-console.md) | `--set` edits files in place, certificates follow their files, and the node decides what is red. |
-| [Recounting the digests](recounting-digests.md) | Each scrub checks the saved digests against the index. |
 | [Passes over the whole index](passes-over-the-index.md) | Digests are kept in checkpoints, and tombstones are sought in the newest runs. |
 | [One call to each node](one-call-a-node.md) | Listings and DeleteObjects share calls, and a grouped bucket asks only some disks for more. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
@@ -194,7 +187,3 @@ Only the first three entries were measured with the present rules for safety, or
 | [Attacking saved digests, regained votes and batches](attacking-saved-digests-and-regained-votes.md) | No answer was wrong. A controller that heard no peer ended no maintenance, which is fixed. |
 | [Reading the late changes](reading-the-late-changes.md) | Typed notes, the shared flush, the last fixes and the changed tests were read, and not run. No defect was found. |
 | [Usage and quotas](usage-and-quotas.md) | Disks count beside their digests, one member answers for each partition, and the map hears only of crossings. |
-| [Encryption at rest](encryption.md) | SSE-S3 and SSE-C were written, were not whole in time, and were taken out. |
-| [Moving in](moving-in.md) | No condition of S3 sees a delete marker, so import has one of its own, and a state file names its copies. Small objects miss the target for speed. |
-| [Marking a silent node at once](marking-a-silent-node.md) | After a rack is lost, the longest request takes 0.4 to 1.2 s, and not 3 to 6. |
-| [Batches of deletes by id, and linked copies](batches-of-deletes-and-linked-copies.md) | 1,000 versions go in 0.5 s, and 2 GiB that are not in parts get new metadata in 30 ms. Listings and passes over the index still miss their aims. |

@@ -7,8 +7,10 @@ It needs root, `unshare`, `ip` and `etcd`. See docs/bench.md.
 """
 
 import argparse
+import http.client
 import json
 import os
+import re
 import resource
 import signal
 import subprocess
@@ -17,10 +19,11 @@ import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
-from rigs import COLUMNS, Counts, Process, etcd_command, etcd_counts, fetch, process_counts, row, spawn, total
-
+Process = subprocess.Popen[bytes]
 MEMBERS = [f"127.0.2.{number}" for number in (1, 2, 3)]
+COLUMNS = "second  requests  failed  get p99  put p99  longest | etcd calls/s  KB/s in  KB/s out  cores | nodes' cores  GiB  threads"
 
 
 def arguments() -> argparse.Namespace:
@@ -38,12 +41,27 @@ def arguments() -> argparse.Namespace:
     add("--kill", action="store_true", help="close the rack's connections, where it would only go silent")
     add("--member", choices=["follower", "leader"], help="the member of etcd that goes with the rack")
     add("--election-ms", type=int, default=1000, help="etcd's election timeout, which is ten heartbeats")
-    add("--never-restored", action="store_true", help="found the cluster with that promise")
     add("--memory-gib", type=float, default=16, help="give up if the nodes take more")
     add("--dir", default="/dev/shm", help="where the disks' files go")
     add("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of each node, such as cluster.rebuild_after=20s")
     add("--inside", type=Path, help=argparse.SUPPRESS)
     return parser.parse_args()
+
+
+def fetch(host: str, port: int, path: str) -> str | None:
+    connection = http.client.HTTPConnection(host, port, timeout=30)
+    try:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        return response.read().decode() if response.status == 200 else None
+    except (OSError, http.client.HTTPException):
+        return None
+    finally:
+        connection.close()
+
+
+def total(pages: str, metric: str) -> float:
+    return sum(map(float, re.findall(rf"^{metric}(?:{{.*}})? (\S+)$", pages, re.MULTILINE)))
 
 
 def address(node: int) -> str:
@@ -55,14 +73,22 @@ class Cluster:
         self.options = options
         self.folder: Path = options.inside
         self.nodes: list[Process] = []
-        self.members = {it: spawn(self.folder / f"{it}.log", etcd_command(it, MEMBERS, self.folder, options.election_ms)) for it in MEMBERS}
+        self.members = {host: self.start_member(host) for host in MEMBERS}
         self.wait_until("etcd serves", lambda: all(fetch(host, 2379, "/health") for host in MEMBERS))
-        # Each member of etcd would otherwise get no more processor time than one node.
-        cores = sorted(os.sched_getaffinity(0))
-        os.sched_setaffinity(0, cores[len(cores) // 3 :])
         self.start_nodes()
-        os.sched_setaffinity(0, cores)
         self.wait_until("the cluster is whole", lambda: fetch(address(0), 9001, "/health/whole") is not None)
+
+    def spawn(self, name: str, command: list[str]) -> Process:
+        with (self.folder / f"{name}.log").open("a") as log:
+            # Linux may share processors out by session, and each process stands for a machine.
+            return subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
+
+    def start_member(self, host: str) -> Process:
+        command = ["etcd", f"--name={host}", f"--data-dir={self.folder / host}"]
+        command += [f"--{name}-client-urls=http://{host}:2379" for name in ("listen", "advertise")]
+        command += [f"--{name}-peer-urls=http://{host}:2380" for name in ("listen", "initial-advertise")]
+        command += [f"--election-timeout={self.options.election_ms}", f"--heartbeat-interval={self.options.election_ms // 10}"]
+        return self.spawn(host, [*command, "--initial-cluster=" + ",".join(f"{it}=http://{it}:2380" for it in MEMBERS)])
 
     def start_nodes(self) -> None:
         options, folder = self.options, self.folder
@@ -71,11 +97,9 @@ class Cluster:
         command += ["--etcd", ",".join(f"http://{host}:2379" for host in MEMBERS)]
         command += ["--disks", ",".join(f"{folder}/{{name}}-disk{disk}" for disk in range(options.disks))]
         command += [f"--set={it}" for it in ("storage.file_size=256MiB", "storage.cache_size=16MiB", "threads=2", *options.set)]
-        command += ["--never-restored"] * options.never_restored
         subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
         for it in range(options.nodes):
-            command = [options.cairn, "node", f"--config={folder}/cluster/nodes/n{it}.toml", "--format"]
-            self.nodes.append(spawn(folder / f"n{it}.log", command))
+            self.nodes.append(self.spawn(f"n{it}", [options.cairn, "node", f"--config={folder}/cluster/nodes/n{it}.toml", "--format"]))
 
     def wait_until(self, what: str, condition: Callable[[], bool]) -> None:
         began = time.monotonic()
@@ -86,22 +110,31 @@ class Cluster:
             time.sleep(0.5)
         print(f"{what} after {time.monotonic() - began:.0f} s", flush=True)
 
-    def usage(self) -> Counts:
+    def usage(self) -> dict[str, float]:
         """What the nodes take together. Ends the run if one has ended, or they take too much memory."""
         for number, node in enumerate(self.nodes):
             if node.returncode is None and node.poll() is not None:
                 sys.exit(f"n{number} has ended:\n" + (self.folder / f"n{number}.log").read_text()[-2000:])
-        counts = process_counts([it.pid for it in self.nodes if it.returncode is None])
-        if counts["gib"] > self.options.memory_gib:
-            sys.exit(f"the nodes take {counts['gib']:.1f} GiB; raise --memory-gib if this machine has more")
+        stats = [Path(f"/proc/{it.pid}/stat").read_text().rsplit(")")[-1].split() for it in self.nodes if it.returncode is None]
+        pages = [Path(f"/proc/{it.pid}/statm").read_text().split() for it in self.nodes if it.returncode is None]
+        gib = sum(int(it[1]) - int(it[2]) for it in pages) * resource.getpagesize() / 2**30
+        if gib > self.options.memory_gib:
+            sys.exit(f"the nodes take {gib:.1f} GiB; raise --memory-gib if this machine has more")
         killed = resource.getrusage(resource.RUSAGE_CHILDREN)
-        counts["node_seconds"] += killed.ru_utime + killed.ru_stime
-        return counts
+        seconds = sum(int(it[11]) + int(it[12]) for it in stats) / os.sysconf("SC_CLK_TCK") + killed.ru_utime + killed.ru_stime
+        return {"gib": gib, "node_seconds": seconds, "threads": sum(int(it[17]) for it in stats)}
 
-    def sample(self, pages: dict[str, str]) -> Counts:
+    def sample(self, pages: dict[str, str]) -> dict[str, float]:
         """The counts so far. `pages` keeps the last metrics of a member that has gone."""
         pages.update((host, page) for host in self.members if (page := fetch(host, 2379, "/metrics")))
-        return {"at": time.time(), **etcd_counts("\n".join(pages.values())), **self.usage()}
+        names = {
+            "calls": "grpc_server_started_total",
+            "in": "etcd_network_client_grpc_received_bytes_total",
+            "out": "etcd_network_client_grpc_sent_bytes_total",
+            "etcd_seconds": "process_cpu_seconds_total",
+        }
+        counts = {name: total("\n".join(pages.values()), metric) for name, metric in names.items()}
+        return {"at": time.time(), **counts, **self.usage()}
 
     def lose_rack(self, pages: dict[str, str]) -> None:
         options = self.options
@@ -113,6 +146,23 @@ class Cluster:
             process.send_signal(signal.SIGKILL if options.kill else signal.SIGSTOP)
         for process in lost if options.kill else []:
             process.wait()
+
+
+def quantile_ms(seconds: list[Any], timings: list[str], share: float) -> float:
+    counts = sorted(pair for second in seconds for timing in timings for pair in second["latencies"].get(timing, []))
+    left = share * sum(count for _, count in counts)
+    return next((micros / 1000 for micros, count in counts if (left := left - count) <= 0), 0.0)
+
+
+def row(first: int, seconds: list[Any], earlier: dict[str, float], later: dict[str, float]) -> str:
+    rate = {name: (later[name] - earlier[name]) / (later["at"] - earlier["at"]) for name in later}
+    return (
+        f"{first:6} {sum(it['operations'] for it in seconds):9} {sum(sum(it['errors'].values()) for it in seconds):7}"
+        f" {quantile_ms(seconds, ['get_first_byte'], 0.99):8.0f} {quantile_ms(seconds, ['small_put'], 0.99):8.0f}"
+        f" {quantile_ms(seconds, ['get', 'small_put', 'delete'], 1):8.0f} |"
+        f" {rate['calls']:12.0f} {rate['in'] / 1000:8.1f} {rate['out'] / 1000:9.1f} {rate['etcd_seconds']:6.2f} |"
+        f" {rate['node_seconds']:12.1f} {later['gib']:4.1f} {later['threads']:8.0f}"
+    )
 
 
 def run(options: argparse.Namespace) -> int:
@@ -143,7 +193,6 @@ def run(options: argparse.Namespace) -> int:
     print(f"Second 0 is when the rack goes. Latencies are in ms.\n{COLUMNS}")
     for at, first in enumerate(marks[:-1]):
         print(row(first - options.before, seconds[first : marks[at + 1]], samples[at], samples[at + 1]))
-    print("The cluster is " + ("not " if fetch(address(0), 9001, "/health/whole") is None else "") + "whole.")
     stored = int(subprocess.run(["du", "-sm", cluster.folder], capture_output=True, check=False).stdout.split()[0])
     print(f"{summary['wrong_answers']} wrong answers; errors: {summary['errors'] or 'none'}; {stored} MiB of files")
     return int(bool(status or summary["errors"]))

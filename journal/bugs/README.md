@@ -30,7 +30,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [After `accept-survivors`, a backup's objects are taken for deleted](a-backup-after-the-acceptance.md) | **partly fixed** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A move erases every copy of an object that cannot be read just then](a-move-erases-unreadable-copies.md) | **partly fixed** |
-| [One node's setting deletes objects and uploads early](one-nodes-setting-deletes-early.md) | fixed |
 | [A disk file that is deleted under a running node goes on counting as a copy](a-deleted-disk-file-counts-as-a-copy.md) | fixed |
 | [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
@@ -127,7 +126,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |
 | [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **partly fixed** |
-| [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **partly fixed** |
+| [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
 | [Overloaded and short of processors, a node serves gets and almost no large puts](puts-starve-on-a-node-short-of-processors.md) | **partly fixed** |
 | [On very slow disks a node lets the whole crowd in between two batches, or refuses all of it](shedding-lapses-between-batches.md) | **partly fixed** |
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
@@ -191,7 +190,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | fixed |
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
 | [After many puts were shed, conditional writes fail with one node away](shed-puts-empty-the-table.md) | **partly fixed** |
-| [An object's room is counted three times if its coordinator dies just after completing it](a-completed-upload-is-counted-thrice.md) | fixed |
+| [An object's room is counted three times if its coordinator dies just after completing it](a-completed-upload-is-counted-thrice.md) | **open** |
 
 ## Security
 

@@ -1,6 +1,6 @@
 # Puts are refused for a while after a node returns to a small, well-filled cluster
 
-Kind: hang or crash. Status: partly fixed. Found by: the independent check of the promises, at commit 13e223f.
+Kind: hang or crash. Status: open. Found by: the independent check of the promises, at commit 13e223f.
 
 ## How it showed
 
@@ -38,14 +38,6 @@ returns, but must forget them before it joins again, as they may be of deleted v
 
 It takes a cluster in which one node is more than about a tenth of the capacity.
 
-## Fix
-
-On disks under 7 GB, where 3% is less than a few large objects, a rebuild now [stops sooner](../room-at-85-percent.md#rebuilds).
-
-## What is left
-
-Larger disks are still filled to 95%, and take 3% of new objects until seats have moved back. On 16 TB that is 470 GB a disk. The scene's disks are tiny, so no test shows this.
-
 ## Test
 
-`puts_are_taken_after_a_node_returns_to_a_well_filled_cluster`, in `crates/sim/tests/cluster/outages/power_cuts.rs`.
+`known_issue_puts_are_refused_after_a_node_returns_to_a_well_filled_cluster`, in `crates/sim/tests/cluster/power_cuts.rs`.

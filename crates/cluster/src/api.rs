@@ -174,14 +174,9 @@ pub struct ListedVersion {
     pub is_latest: bool,
 }
 
-/// What a conditional write demands of the version that it replaces, which is `None` if there is
-/// none, and **may be a delete marker**. It may be asked several times.
+/// What a conditional write demands of the object that it replaces, which is `None` if there is
+/// none. It may be asked several times.
 pub type Condition<'a> = dyn Fn(Option<&ObjectInfo>) -> bool + Send + Sync + 'a;
-
-/// For a [`Condition`] to which a delete marker is no object, as to those of S3.
-pub fn unless_marker(found: Option<&ObjectInfo>) -> Option<&ObjectInfo> {
-    found.filter(|it| !it.is_marker())
-}
 
 /// Which page of a listing.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

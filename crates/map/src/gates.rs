@@ -102,7 +102,6 @@ impl Change {
             | Self::AdmitBranch { .. }
             | Self::NoteUsage { .. }
             | Self::NoteDiverged { .. } => Level::FIRST,
-            Self::MarkNodeBehind { .. } => Level::THIRD,
             Self::Configure { setting, .. } => setting.level(),
             // It brings the level of its entry back with it.
             Self::Recall(_) => Level::FIRST,

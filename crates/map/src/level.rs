@@ -19,10 +19,8 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// Tags on buckets.
     pub const BUCKET_TAGS: Self = Self(2);
-    /// Conditions on a version, agreed lifetimes, deletes that share a claim, and marks of a whole node.
-    pub const THIRD: Self = Self(3);
     /// The highest that this build knows.
-    pub const LATEST: Self = Self::THIRD;
+    pub const LATEST: Self = Self::BUCKET_TAGS;
 
     /// Fails unless a node that knows this level may work in a cluster that has `level`.
     pub fn covers(self, level: Self) -> Result<(), UnknownLevel> {

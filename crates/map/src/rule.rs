@@ -147,8 +147,6 @@ pub enum Rule {
     ExpiryByClusterTime,
     /// They wait for a day if that has leapt ahead.
     ExpiryWaitsOutLeaps,
-    /// A node's `lifecycle_day` and `upload_lifetime` count only if other nodes confirm them.
-    LifetimesAreAgreed,
     /// A version expires only if a quorum has it just as the disk that judged it did.
     ExpiryIsConditional,
     /// A noncurrent version expires only while the version exists that its age counts from.
@@ -183,7 +181,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 85] = [
+    pub const ALL: [Self; 84] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -253,7 +251,6 @@ impl Rule {
         Self::OnlySettledVersionsSkipTheJoiner,
         Self::ExpiryByClusterTime,
         Self::ExpiryWaitsOutLeaps,
-        Self::LifetimesAreAgreed,
         Self::ExpiryIsConditional,
         Self::OnlyNoncurrentExpire,
         Self::ExpiryCountsNewerVersions,

@@ -11,9 +11,6 @@ use hyper::header::{AsHeaderName, HeaderValue};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use s3s::dto::{ETag, Timestamp};
 
-/// A condition that, unlike those of S3, tells a delete marker from no version at all.
-pub const IF_VERSION: &str = "x-cairn-if-version";
-
 const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~');
 const RESERVED_IN_PATH: &AsciiSet = &RESERVED.remove(b'/');
 

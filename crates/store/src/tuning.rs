@@ -122,8 +122,8 @@ pub const SLOW_QUEUE_BYTES: u64 = 1 << 20;
 pub const COMMIT_PERCENT: u32 = 72;
 /// A busy disk that has nothing else to do for the moment commits after so many percent.
 pub const GATHER_PERCENT: u32 = 40;
-/// A first read or an overdue run is held back if it could make a commit so many percent late.
-pub const LATE_PERCENT: u32 = 8;
+/// A first read is held back if it could make a commit so many percent late.
+pub const LATE_PERCENT: u32 = 12;
 /// A disk commits at once while its other work, but for scrub, takes less than this of its time,
 /// averaged over about so long.
 pub const LIGHT_LOAD_PERCENT: u32 = 25;
@@ -147,17 +147,14 @@ pub const BACKGROUND_BYTES: u64 = 512 << 10;
 pub const GATHER_BYTES: u64 = 4 << 20;
 /// How far down a queue to look for neighbours, which costs processor time.
 pub const LOOKAHEAD: usize = 256;
-/// For how long each class of long run may be passed over. One that has waited so long goes ahead
-/// of the other classes.
+/// For how long each class of long run may be passed over. One that has waited so long goes beside
+/// first bytes, so that has to be rare.
 pub const BODY_DEADLINE: Duration = Duration::from_millis(200);
 pub const BACKGROUND_DEADLINE: Duration = Duration::from_millis(250);
 pub const BULK_DEADLINE: Duration = Duration::from_millis(300);
 pub const GC_DEADLINE: Duration = Duration::from_millis(300);
 pub const SCRUB_DEADLINE: Duration = Duration::from_millis(500);
 pub const LAZY_DEADLINE: Duration = Duration::from_millis(600);
-/// After this much more it is starving, and goes beside first reads. Less lengthens the tails of
-/// gets and small puts. More lets large requests time out in an overload.
-pub const STARVING_AFTER: Duration = Duration::from_millis(600);
 /// On a disk that is short of room, garbage collection's deadlines are so many times shorter. It may
 /// then take about a quarter of a busy disk's time.
 pub const ROOM_URGENCY: u32 = 2;

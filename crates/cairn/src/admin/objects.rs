@@ -212,9 +212,7 @@ async fn upload(
         headers.get(header::CONTENT_TYPE).map(cairn_s3::of_content_type).unwrap_or_default();
     let etag = digest.finalize().into();
     let written = match headers.contains_key(header::IF_NONE_MATCH) {
-        true => {
-            put.commit_if(etag, metadata, &|it| cairn_cluster::unless_marker(it).is_none()).await
-        }
+        true => put.commit_if(etag, metadata, &|present| present.is_none()).await,
         false => put.commit(etag, metadata).await,
     };
     written.map(drop).map_err(refused)

@@ -143,22 +143,7 @@ fn a_locked_document_outlives_its_owners_every_request_and_a_restart() {
 
 #[test]
 fn a_deleted_folder_is_brought_back_as_the_manual_says() {
-    run_with("undo.Undo", &cluster(&[]), &[("CAIRN", cairn().get_program().into())]);
-}
-
-#[test]
-fn an_import_copies_a_bucket_and_catches_up() {
-    run_with("moving_in.Copying", &cluster(&[]), &[("CAIRN", cairn().get_program().into())]);
-}
-
-#[test]
-fn an_import_undoes_no_write_or_delete() {
-    run_with("moving_in.Racing", &cluster(&[]), &[("CAIRN", cairn().get_program().into())]);
-}
-
-#[test]
-fn an_import_survives_kills_and_stores_that_fail() {
-    run_with("moving_in.Failing", &cluster(&[]), &[("CAIRN", cairn().get_program().into())]);
+    run("undo.Undo", &cluster(&[]));
 }
 
 #[test]

@@ -37,20 +37,6 @@ class Multipart(BucketTest):
             **upload, MultipartUpload={"Parts": parts}, **options
         )
 
-    def test_a_copy_onto_itself_joins_the_parts_and_later_ones_keep_the_bytes(self):
-        upload = self.begin(Tagging="kept=yes", Metadata={"old": "yes"})
-        self.complete(upload, self.send(upload))
-        copy = self.at("key") | {"CopySource": self.at("key"), "MetadataDirective": "REPLACE"}
-        tag = self.s3.copy_object(**copy)["CopyObjectResult"]["ETag"]
-        self.assertEqual(tag, etag(WHOLE))
-        self.assert_fails("PreconditionFailed", self.s3.copy_object, **copy, CopySourceIfNoneMatch=tag)
-        self.assertEqual(self.s3.copy_object(**copy, Metadata={"new": "yes"})["CopyObjectResult"]["ETag"], tag)
-        self.assert_has(self.third.head_object(**self.at("key")), {"ETag": tag, "Metadata": {"new": "yes"}})
-        self.assertEqual(self.s3.get_object_tagging(**self.at("key"))["TagSet"], [{"Key": "kept", "Value": "yes"}])
-        self.assertTrue(self.read("key") == WHOLE)
-        joined = self.s3.copy_object(**copy, ChecksumAlgorithm="SHA256")["CopyObjectResult"]
-        self.assert_has(joined, {"ETag": etag(WHOLE), "ChecksumSHA256": b64(hashlib.sha256(WHOLE).digest())})
-
     def test_the_object_appears_only_when_the_upload_is_completed(self):
         self.put("key", b"earlier")
         headers = {"ContentType": "multipart/form-data; boundary=x", "Metadata": {"a": "b"}}

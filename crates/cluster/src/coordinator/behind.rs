@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{BucketId, Change, DiskId, Level, NodeId, PartitionId};
+use cairn_map::{BucketId, Change, DiskId, PartitionId};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::calls::{CallEvent, Calls};
 use crate::counters::Event;
 use crate::key::{Kind, Parsed};
-use crate::message::{Refusal, Request, Response};
+use crate::message::{Refusal, Response};
 use crate::policy::{Cost, StragglerDeadlines};
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Coordinator, Instant};
@@ -21,10 +21,7 @@ use crate::{Coordinator, Instant};
 /// The records that are being written. When a node dies, thousands of writes want the same few at
 /// the same moment.
 #[derive(Default)]
-pub(super) struct PendingRecords {
-    disks: Mutex<BTreeSet<(DiskId, PartitionId)>>,
-    nodes: Mutex<BTreeSet<NodeId>>,
-}
+pub(super) struct PendingRecords(Mutex<BTreeSet<(DiskId, PartitionId)>>);
 
 /// The names whose claims have lately lost their epoch, each with when that is forgotten.
 ///
@@ -137,9 +134,6 @@ impl<'a> StragglerWait<'a> {
                 calls.breaker(seat, Cost::Stream).trip(node.now());
             }
             self.coordinator.record_behind(route.disks[seat].disk, route.partition);
-            if matches!(refusal, None | Some(Refusal::Unreachable)) {
-                self.coordinator.record_node_if_silent(route.disks[seat].node);
-            }
         }
     }
 }
@@ -167,7 +161,7 @@ impl Coordinator {
 
     /// Starts recording that `disk` is behind. The caller watches the map for the outcome.
     fn record_behind(self: &Arc<Self>, disk: DiskId, partition: PartitionId) {
-        if !self.pending_records.disks.lock().insert((disk, partition)) {
+        if !self.pending_records.0.lock().insert((disk, partition)) {
             return;
         }
         let coordinator = self.clone();
@@ -177,38 +171,7 @@ impl Coordinator {
             {
                 tracing::debug!(%disk, %error, "not recorded as behind");
             }
-            coordinator.pending_records.disks.lock().remove(&(disk, partition));
+            coordinator.pending_records.0.lock().remove(&(disk, partition));
         });
-    }
-
-    /// Starts recording all of `peer` as behind, if it ignores a call that needs no disk and more than
-    /// one of its disks has missed a write. Partition by partition, a lost rack takes thousands of
-    /// records, and a write waits for each.
-    fn record_node_if_silent(self: &Arc<Self>, peer: NodeId) {
-        if self.node.peek_map().active_level() < Level::THIRD
-            || !self.pending_records.nodes.lock().insert(peer)
-        {
-            return;
-        }
-        let coordinator = self.clone();
-        self.node.spawn(async move {
-            let node = &coordinator.node;
-            let call = node.call(peer, Request::Clock);
-            let answer = node.env.runtime.within(node.config.behind_after / 2, call).await;
-            let is_silent = matches!(answer, None | Some(Err(Refusal::Unreachable)));
-            if is_silent && coordinator.disks_behind_on(peer) > 1 {
-                let outcome = node.propose(Change::MarkNodeBehind { node: peer }).await.map(drop);
-                tracing::debug!(path = "node-behind", %peer, ?outcome);
-            }
-            coordinator.pending_records.nodes.lock().remove(&peer);
-        });
-    }
-
-    /// How many disks of `peer` are recorded as behind, or about to be.
-    fn disks_behind_on(&self, peer: NodeId) -> usize {
-        let (map, pending) = (self.node.peek_map(), self.pending_records.disks.lock());
-        let is_pending =
-            |disk| pending.range((disk, PartitionId(0))..).next().is_some_and(|it| it.0 == disk);
-        map.disks_of(peer).filter(|it| !it.behind.is_empty() || is_pending(it.id)).count()
     }
 }

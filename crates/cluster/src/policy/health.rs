@@ -42,10 +42,8 @@ struct Tracker {
     latency: LatencyEstimator,
     /// Counted only up to [`LATENCY_SAMPLES`].
     answers: AtomicU32,
-    /// These three are kept only for writes.
+    /// These two are kept only for writes.
     nearly_full: AtomicBool,
-    /// It has said that it has no room, and has not had much since.
-    has_refused: AtomicBool,
     busy_until_us: AtomicU64,
 }
 
@@ -126,17 +124,7 @@ impl DiskHealth {
     }
 
     pub fn set_nearly_full(&self, disk: DiskId, nearly_full: bool) {
-        let tracker = self.tracker(disk, Cost::Stream);
-        tracker.nearly_full.store(nearly_full, Relaxed);
-        tracker.has_refused.fetch_and(nearly_full, Relaxed);
-    }
-
-    pub fn has_refused(&self, disk: DiskId) -> bool {
-        self.tracker(disk, Cost::Stream).has_refused.load(Relaxed)
-    }
-
-    pub fn note_refusal(&self, disk: DiskId) {
-        self.tracker(disk, Cost::Stream).has_refused.store(true, Relaxed);
+        self.tracker(disk, Cost::Stream).nearly_full.store(nearly_full, Relaxed);
     }
 
     /// Whether the queue of `disk` has just turned a call away.

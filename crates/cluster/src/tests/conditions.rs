@@ -276,38 +276,3 @@ async fn known_issue_many_shed_puts_of_other_keys_fail_a_conditional_write_with_
     );
     written.unwrap();
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_put_that_demands_no_version_never_covers_a_delete_that_races_with_it() {
-    let (mut won, mut lost) = (0, 0);
-    for half_hops in 0..160 {
-        let stage = Stage::new().await;
-        stage.set_versioning(cairn_map::Versioning::Enabled).await;
-        // The first writes after a start wait for their dates, and for the map.
-        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
-        for node in [&stage.client, &stage.nodes[1]] {
-            node.get(&stage.bucket, "k", crate::ByteRange::Nothing.into())
-                .await
-                .map(drop)
-                .unwrap_err();
-        }
-        let put = async {
-            tokio::time::sleep(HOP * 30).await;
-            stage.put_if(1, &body(0, 10), ABSENT).await
-        };
-        let delete = async {
-            tokio::time::sleep(HOP * half_hops / 2).await;
-            stage.client.delete(&stage.bucket, "k").await.unwrap();
-        };
-        match tokio::join!(put, delete).0 {
-            Ok(_) => won += 1,
-            Err(error) => {
-                assert_eq!(error, Error::ConditionFailed { exists: false });
-                lost += 1;
-            }
-        }
-        let read = stage.get("k").await;
-        assert!(matches!(read, Err(Error::DeleteMarker { .. })), "{half_hops}: {read:?}");
-    }
-    assert!(won > 0 && lost > 0, "{won} won, {lost} lost");
-}

@@ -33,10 +33,7 @@ async fn put_if(
 ) -> Result<ObjectInfo, Error> {
     let mut put = stage.client.put(&stage.bucket, name, bytes.len() as u64);
     put.write(bytes.clone()).await?;
-    put.commit_if([0; 16], "metadata".into(), &|it| {
-        crate::unless_marker(it).map(|it| it.version_id) == expected
-    })
-    .await
+    put.commit_if([0; 16], "metadata".into(), &|it| it.map(|it| it.version_id) == expected).await
 }
 
 /// A name or common prefix, and of a version its id and whether it is the latest.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::fleet::DiskIndex;
 use super::layout::Layout;
-use super::room::{PLANNED_FILL_PERCENT, REBUILD_FILL_PERCENT, third_copy_fill_percent};
+use super::room::{PLANNED_FILL_PERCENT, REBUILD_FILL_PERCENT};
 use super::triples::{Sharing, Triple};
 use crate::Shortfall;
 use crate::{Change, DiskId, Map, Move, NodeId, Partition, PartitionId, Presence, REPLICAS};
@@ -343,14 +343,9 @@ impl<'a> Planner<'a> {
             |disk: DiskIndex| reason > Reason::Rebuild || self.layout.fleet.disks[disk].takes(id);
         // Partitions differ in size, so a disk can be full though its seats would fit.
         let has_room = |disk| willing(disk) && (reason > Reason::Drain || self.has_room(disk));
-        let spares_puts = |disk| reason != Reason::Rebuild || self.keeps_room_for_puts(disk);
         let chosen = self
-            .choose(neighbours.clone(), reason, |disk| has_room(disk) && spares_puts(disk))
-            .or_else(|_| {
-                self.choose(neighbours.clone(), reason, willing)?;
-                let able = |disk| willing(disk) && spares_puts(disk);
-                self.choose(neighbours, reason, able).or(Err(Lack::Room))
-            });
+            .choose(neighbours.clone(), reason, has_room)
+            .or_else(|_| self.choose(neighbours, reason, willing));
         match chosen {
             Err(Lack::Room) if reason != Reason::Spread => self.without_room += 1,
             Err(Lack::Disk) if reason != Reason::Spread => self.without_disk += 1,
@@ -390,20 +385,13 @@ impl<'a> Planner<'a> {
     fn may_join(&self, disk: DiskIndex, reason: Reason) -> bool {
         // Or balancing would bring back the seats that a disk gave up as it filled.
         let percent =
-            if reason > Reason::Filling { PLANNED_FILL_PERCENT } else { REBUILD_FILL_PERCENT };
+            if reason > Reason::Spread { PLANNED_FILL_PERCENT } else { REBUILD_FILL_PERCENT };
         self.joins[disk] < self.joins_per_disk && self.has_room_within(disk, percent)
     }
 
     /// Whether `disk` has room for one more move now, while it still holds all that it is giving up.
     fn has_room(&self, disk: DiskIndex) -> bool {
         self.has_room_within(disk, REBUILD_FILL_PERCENT)
-    }
-
-    /// Whether one more move would leave a small `disk` the room that is kept for puts.
-    fn keeps_room_for_puts(&self, disk: DiskIndex) -> bool {
-        let percent = third_copy_fill_percent(self.layout.fleet.disks[disk].capacity_bytes);
-        // A large disk stops by itself, and needs no estimate for that.
-        percent == REBUILD_FILL_PERCENT || self.has_room_within(disk, percent)
     }
 
     fn has_room_within(&self, disk: DiskIndex, percent: u64) -> bool {

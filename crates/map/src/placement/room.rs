@@ -14,23 +14,6 @@ pub const RELIEF_FILL_PERCENT: u64 = 93;
 /// A rebuild may go further, as a slow cluster is better than one with two copies.
 pub(super) const REBUILD_FILL_PERCENT: u64 = 95;
 
-/// Clients' puts are refused beyond this.
-const PUT_FILL_PERCENT: u64 = 98;
-
-/// What a rebuild tries to leave for puts: on a small disk, a few large objects are several percent.
-const PUT_ROOM_BYTES: u64 = 256 << 20;
-
-/// But it may go this far on any disk, which is just short of where that gives seats away.
-const LEAST_REBUILD_FILL_PERCENT: u64 = RELIEF_FILL_PERCENT - 1;
-
-/// How far a disk is filled with partitions that still have two sound copies.
-pub(super) fn third_copy_fill_percent(capacity_bytes: u64) -> u64 {
-    let kept_percent = PUT_ROOM_BYTES * 100 / capacity_bytes.max(1);
-    PUT_FILL_PERCENT
-        .saturating_sub(kept_percent)
-        .clamp(LEAST_REBUILD_FILL_PERCENT, REBUILD_FILL_PERCENT)
-}
-
 /// How many bytes of objects the disks in service should be asked to hold, in three copies.
 pub fn room_bytes(map: &Map) -> u64 {
     room(&Fleet::new(map, &[])).unwrap_or(0)

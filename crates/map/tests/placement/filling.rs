@@ -105,35 +105,3 @@ fn a_partition_that_nearly_fills_a_disk_by_itself_is_not_passed_round() {
     println!("{moves} moves");
     assert!(moves <= sizes.len() * REPLICAS, "{moves}");
 }
-
-#[test]
-fn a_nearly_full_disk_is_relieved_though_no_other_is_within_the_planned_fill() {
-    let mut cluster = Cluster::even(12, 1, 1);
-    let count = u64::from(cluster.map.partition_count());
-    let size_bytes = |id| 16 * TB / 100 * (91 * 4 + 6 * count * u64::from(id == 0)) / count;
-    let sizes = Vec::from_iter((0..count).map(size_bytes));
-    assert_eq!(cluster.fullest_percent(&sizes), 97);
-    cluster.settle_with(&sizes);
-    assert!(cluster.fullest_percent(&sizes) <= 95);
-}
-
-#[test]
-fn a_rebuild_leaves_small_disks_room_for_puts_unless_a_second_copy_is_at_risk() {
-    let moves = |capacity_bytes: u64, fill_percent: u64, reason| {
-        let mut cluster = Cluster::unplaced(40, 1, |_| Vec::new());
-        let disks =
-            Vec::from_iter((1..=40).map(|it| cluster.add_disk_of(NodeId(it), capacity_bytes)));
-        cluster.change(placement::first(&cluster.map, PARTITIONS_PER_DISK).expect("three nodes"));
-        cluster.lose(&disks[..1]);
-        cluster.set_presence(&disks[1..4], Presence::Silent);
-        let obstacles = Obstacles {
-            fill_percent: disks.iter().map(|&it| (it, fill_percent)).collect(),
-            ..Obstacles::default()
-        };
-        let stored_bytes = capacity_bytes / 300 * fill_percent * 40;
-        let plan = placement::plan(&cluster.map, stored_bytes, 32, &obstacles);
-        plan.steps.iter().any(|it| it.reason == reason)
-    };
-    assert!(moves(16 * TB, 92, Reason::Rebuild) && moves(4 << 30, 91, Reason::Rebuild));
-    assert!(!moves(4 << 30, 92, Reason::Rebuild) && moves(4 << 30, 92, Reason::Endangered));
-}

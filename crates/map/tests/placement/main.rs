@@ -57,12 +57,8 @@ impl Cluster {
     }
 
     fn add_disk(&mut self, node: NodeId, terabytes: u64) -> DiskId {
-        self.add_disk_of(node, terabytes * TB)
-    }
-
-    fn add_disk_of(&mut self, node: NodeId, capacity_bytes: u64) -> DiskId {
         let path = self.map.epoch().to_string();
-        self.change(Change::AddDisk { node, path: path.clone(), capacity_bytes });
+        self.change(Change::AddDisk { node, path: path.clone(), capacity_bytes: terabytes * TB });
         let disk = self.map.disk_at(node, &path).expect("just added").id;
         self.change(Change::OpenDisk { disk, path, stamp: 1, closed: None });
         disk

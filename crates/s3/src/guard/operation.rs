@@ -11,7 +11,6 @@ use super::permit::Need;
 use super::query::Query;
 use super::unbuilt::{Subresource, Unset};
 use crate::object_lock::{BYPASS, ENABLE, LEGAL_HOLD, LIFT_HOLD, MODE, UNTIL};
-use crate::text::IF_VERSION;
 
 /// What a request's path names.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -109,16 +108,7 @@ const READ: Operation = Operation {
 pub const PUT: Operation = Operation {
     input: Input::Payload,
     stores_headers: true,
-    headers: &[
-        "if-match",
-        "if-none-match",
-        "x-amz-acl",
-        "x-amz-tagging",
-        IF_VERSION,
-        LEGAL_HOLD,
-        MODE,
-        UNTIL,
-    ],
+    headers: &["if-match", "if-none-match", "x-amz-acl", "x-amz-tagging", LEGAL_HOLD, MODE, UNTIL],
     ..on(Target::Object, "PUT", "PutObject", WRITER)
 };
 
@@ -230,7 +220,6 @@ pub static OPERATIONS: &[Operation] = {
                 "x-amz-if-match-last-modified-time",
                 "x-amz-if-match-size",
                 BYPASS,
-                IF_VERSION,
                 LIFT_HOLD,
             ],
             ..on_version("DELETE", "DeleteObject", WRITER)
@@ -252,7 +241,7 @@ pub static OPERATIONS: &[Operation] = {
         Operation {
             input: Input::PartList,
             selectors: &["uploadId"],
-            headers: &["if-match", "if-none-match", "x-amz-mp-object-size", IF_VERSION],
+            headers: &["if-match", "if-none-match", "x-amz-mp-object-size"],
             ..on(Object, "POST", "CompleteMultipartUpload", WRITER)
         },
         Operation {

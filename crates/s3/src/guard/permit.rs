@@ -245,13 +245,6 @@ impl Permit {
         )
     }
 
-    /// Checks that a deletion which has passed that check is still allowed. A policy cannot change, so
-    /// it is not matched again.
-    pub fn confirm_deletion(&self, coordinator: &Coordinator, name: &str) -> S3Result<()> {
-        let usage = Usage { subject: Subject::Object(name.into()), actions: Default::default() };
-        self.confirm_for(coordinator, Some(&usage))
-    }
-
     fn confirm_for(&self, coordinator: &Coordinator, other: Option<&Usage>) -> S3Result<()> {
         let map = coordinator.node().peek_map();
         let signer = self.signer.as_ref().map(|it| it.current(&map)).transpose()?;

@@ -108,9 +108,6 @@ impl Policy {
     }
 
     pub fn allows(&self, bucket: &str, usage: &Usage) -> bool {
-        if usage.actions.is_empty() {
-            return true;
-        }
         let (resource, prefix) = match &usage.subject {
             Subject::Bucket => (bucket.to_owned(), None),
             Subject::Listing(prefix) => (bucket.to_owned(), Some(prefix.as_str())),

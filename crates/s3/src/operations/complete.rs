@@ -55,7 +55,7 @@ impl Operations {
             }
             read => read?,
         };
-        let precondition = Precondition::in_headers(&request.headers, &self.coordinator)?;
+        let precondition = Precondition::in_headers(&request.headers)?;
         let assembled =
             self.assemble(permit(&request.extensions), &upload, &manifest, &precondition);
         let Stored { info, checksum, tags } = match assembled.await {

@@ -3,7 +3,6 @@
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, Instant};
 
 use cairn_cluster::{Address, Bypass, Condition, ObjectInfo, VersionId};
 use futures::{StreamExt, stream};
@@ -16,7 +15,7 @@ use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 
 use super::conditions::ambiguous_date;
 use super::direct::ObjectRequest;
-use super::precondition::{ObjectIn, Precondition};
+use super::precondition::Precondition;
 use super::versioning::{add_id, address};
 use super::{Answer, Operations, permit};
 use crate::error::OrS3Error;
@@ -29,18 +28,14 @@ const MAX_KEYS_A_BATCH: usize = 1000;
 const DELETES_IN_FLIGHT: usize = 128;
 /// In a large cluster it takes so many for each node, or few of them would share a call.
 const DELETES_PER_NODE: usize = 8;
-/// How long a batch's names are checked before other requests get the thread. A costly policy takes
-/// 0.3 ms for each.
-const TIME_SLICE: Duration = Duration::from_millis(1);
 
 /// The delete marker that a delete has added or removed, if any.
 type Outcome = S3Result<Option<VersionId>>;
 
 impl Operations {
     pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
-        let precondition = Precondition::in_headers(&request.parts.headers, &self.coordinator)?;
+        let precondition = Precondition::in_headers(&request.parts.headers)?;
         let (address, bypass) = (request.place()?.address, bypass_in(&request.parts.headers));
-        request.permit.check_deletion(&self.coordinator, address)?;
         let marker = self.delete(request.permit, address, &precondition, bypass).await?;
         let mut headers = HeaderMap::new();
         add_id(&mut headers, address.version_id.or(marker).map(|id| id.to_string()));
@@ -60,12 +55,8 @@ impl Operations {
         }
         let (permit, objects) = (permit(&request.extensions), &batch.objects);
         let bypass = bypass_in(&request.headers);
-        let allowed = &map_in_slices(objects, |object| {
-            permit.check_deletion(&self.coordinator, address_of(object)?)
-        })
-        .await;
         let deletes = stream::iter(in_turns(objects))
-            .map(|places| self.delete_in_turn(permit, objects, allowed, places, bypass))
+            .map(|places| self.delete_in_turn(permit, objects, places, bypass))
             .buffer_unordered(self.deletes_in_flight())
             .concat();
         let mut outcomes = self.coordinator.node().in_batches(deletes).await;
@@ -106,66 +97,31 @@ impl Operations {
         &self,
         permit: &Permit,
         objects: &[ObjectIdentifier],
-        allowed: &[S3Result<()>],
-        mut places: Vec<usize>,
+        places: Vec<usize>,
         bypass: Bypass,
     ) -> Vec<(usize, Outcome)> {
-        let refusal = |&place: &usize| Some((place, Err(repeated(allowed[place].as_ref().err()?))));
-        let refused = Vec::from_iter(places.iter().filter_map(refusal));
-        places.retain(|&place| allowed[place].is_ok());
-        let of_key = Vec::from_iter(places.iter().map(|&place| &objects[place]));
-        let mut outcomes = Vec::new();
-        while outcomes.len() < of_key.len() {
-            outcomes.extend(self.delete_first(permit, &of_key[outcomes.len()..], bypass).await);
+        let (mut outcomes, mut obstacle) = (Vec::new(), None::<S3Error>);
+        for place in places {
+            let object = &objects[place];
+            let outcome = match (address(&object.key, object.version_id.as_deref()), &obstacle) {
+                (Err(error), _) => Err(error),
+                (_, Some(error)) => Err(repeated(error)),
+                (Ok(it), None) => {
+                    self.delete(permit, it, &Precondition::of_listed(object), bypass).await
+                }
+            };
             // Each of the rest would wait as long, to fail in the same way.
-            if let Some(Err(error)) = outcomes.last()
+            if let Err(error) = &outcome
                 && matches!(error.code(), ServiceUnavailable | SlowDown)
             {
-                let obstacle = repeated(error);
-                let fail = |it: &&ObjectIdentifier| address_of(it).and(Err(repeated(&obstacle)));
-                outcomes.extend(of_key[outcomes.len()..].iter().map(fail));
+                obstacle = Some(repeated(error));
             }
+            outcomes.push((place, outcome));
         }
-        places.into_iter().zip(outcomes).chain(refused).collect()
-    }
-
-    /// Deletes the first of `objects`, which are all of one key, and as many of the next as can go with it.
-    async fn delete_first(
-        &self,
-        permit: &Permit,
-        objects: &[&ObjectIdentifier],
-        bypass: Bypass,
-    ) -> Vec<Outcome> {
-        let ids =
-            Vec::from_iter(objects.iter().map_while(|it| self.plain_delete_by_id(permit, it)));
-        let first = objects[0];
-        if ids.len() < 2 {
-            let precondition = Precondition::of_listed(first);
-            let delete = async {
-                permit.confirm_deletion(&self.coordinator, &first.key)?;
-                self.delete(permit, address_of(first)?, &precondition, bypass).await
-            };
-            return vec![delete.await];
-        }
-        let delete =
-            self.coordinator.delete_first_versions(bypass, permit.bucket(), &first.key, &ids);
-        let deleted = Box::pin(delete).await.into_iter();
-        deleted.map(|it| Ok(it.or_s3_error()?.and_then(|it| it.marker))).collect()
-    }
-
-    /// The id of `object`, if it has no condition and `permit` allows it to be deleted for good.
-    fn plain_delete_by_id(&self, permit: &Permit, object: &ObjectIdentifier) -> Option<VersionId> {
-        let address = address_of(object).ok()?;
-        address.version_id.filter(|&id| {
-            id != VersionId::Null
-                && Precondition::of_listed(object).condition().is_none()
-                && permit.is_owner(&self.coordinator)
-                && permit.check_deletion(&self.coordinator, address).is_ok()
-        })
+        outcomes
     }
 
     /// `bypass` matters only to a delete by id, which takes the `owner` right.
-    /// The caller has [checked](Permit::check_deletion) that it is allowed.
     async fn delete(
         &self,
         permit: &Permit,
@@ -173,18 +129,17 @@ impl Operations {
         precondition: &Precondition,
         bypass: Bypass,
     ) -> Outcome {
+        permit.check_deletion(&self.coordinator, asked)?;
         let (bucket, address) = (permit.bucket(), self.address_to_change(permit, asked).await?);
         let Address { name, version_id } = address;
         let sender = self.spare_history(permit, name).await?;
         let is_ambiguous = &AtomicBool::new(false);
-        let object_in: ObjectIn =
-            if version_id.is_some() { |it| it } else { cairn_cluster::unless_marker };
-        let condition = precondition.condition_on(object_in).map(|holds| {
+        let condition = precondition.condition().map(|holds| {
             move |object: Option<&ObjectInfo>| {
                 // A version with an id never returns, so a delete of one that is gone is a repeat.
                 let is_repeat = object.is_none() && matches!(version_id, Some(VersionId::Own(_)));
                 let is_met = is_repeat || holds(object);
-                let has_twin = object_in(object).is_some_and(|it| precondition.is_ambiguous(it));
+                let has_twin = object.is_some_and(|it| precondition.is_ambiguous(it));
                 is_ambiguous.store(is_met && has_twin, Relaxed);
                 is_met && !has_twin
             }
@@ -220,39 +175,6 @@ fn in_turns(objects: &[ObjectIdentifier]) -> Vec<Vec<usize>> {
     places.chunk_by(take_turns).map(Vec::from).collect()
 }
 
-fn address_of(object: &ObjectIdentifier) -> S3Result<Address<'_>> {
-    address(&object.key, object.version_id.as_deref())
-}
-
 fn repeated(error: &S3Error) -> S3Error {
     S3Error::with_message(error.code().clone(), error.message().unwrap_or_default().to_owned())
-}
-
-/// Lets other tasks run after each [`TIME_SLICE`].
-async fn map_in_slices<'a, T, U>(items: &'a [T], work: impl Fn(&'a T) -> U) -> Vec<U> {
-    let (mut results, mut began) = (Vec::new(), Instant::now());
-    for item in items {
-        if began.elapsed() >= TIME_SLICE {
-            tokio::task::yield_now().await;
-            began = Instant::now();
-        }
-        results.push(work(item));
-    }
-    results
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn other_tasks_run_between_slow_checks_of_a_batch() {
-        let other = tokio::spawn(async {});
-        let slow_check = |(): &()| {
-            let began = Instant::now();
-            while began.elapsed() < TIME_SLICE {}
-            other.is_finished()
-        };
-        assert_eq!(map_in_slices(&[(); 2], slow_check).await, [false, true]);
-    }
 }

@@ -2,8 +2,7 @@
 
 use std::time::SystemTime;
 
-use cairn_cluster::{Condition, Coordinator, ObjectInfo, VersionId, unless_marker};
-use cairn_map::Level;
+use cairn_cluster::{Condition, ObjectInfo};
 use hyper::HeaderMap;
 use hyper::header::{HeaderName, IF_MATCH, IF_NONE_MATCH};
 use s3s::dto::{ETag, ObjectIdentifier};
@@ -12,9 +11,7 @@ use s3s::{S3Result, s3_error};
 use time::OffsetDateTime;
 
 use super::conditions::lists;
-use crate::text::{self, IF_VERSION};
-
-pub type ObjectIn = fn(Option<&ObjectInfo>) -> Option<&ObjectInfo>;
+use crate::text;
 
 /// What a client demands of the object that its write replaces or deletes.
 #[derive(Default, PartialEq)]
@@ -25,24 +22,12 @@ pub struct Precondition {
     excluded_etags: Option<String>,
     size_bytes: Option<i128>,
     modified: Option<SystemTime>,
-    /// The id of the newest version or delete marker. `Some(None)` if the key must have neither.
-    version_id: Option<Option<VersionId>>,
 }
 
 impl Precondition {
     /// The guard has refused those of the headers that the operation does not take.
-    pub fn in_headers(headers: &HeaderMap, coordinator: &Coordinator) -> S3Result<Self> {
-        if headers.contains_key(IF_VERSION) && coordinator.node().peek_map().level() < Level::THIRD
-        {
-            return Err(s3_error!(
-                NotImplemented,
-                "{IF_VERSION} needs feature level 3; finish the cluster's upgrade"
-            ));
-        }
+    pub fn in_headers(headers: &HeaderMap) -> S3Result<Self> {
         Ok(Self {
-            version_id: sole(headers, const { HeaderName::from_static(IF_VERSION) }, |id| {
-                (id != "none").then(|| id.parse()).transpose().ok()
-            })?,
             etags: sole(headers, IF_MATCH, |etags| Some(etags.into()))?,
             excluded_etags: sole(headers, IF_NONE_MATCH, |etags| {
                 (etags == "*" || etags.split(',').all(could_be_an_etag)).then(|| etags.into())
@@ -60,21 +45,12 @@ impl Precondition {
         });
         let modified = object.last_modified_time.clone().map(OffsetDateTime::from);
         let (size_bytes, modified) = (object.size.map(Into::into), modified.map(Into::into));
-        Self { etags, excluded_etags: None, size_bytes, modified, version_id: None }
+        Self { etags, excluded_etags: None, size_bytes, modified }
     }
 
     /// `None` if nothing is demanded: such a write is a plain one, which costs less.
     pub fn condition(&self) -> Option<Box<Condition<'_>>> {
-        self.condition_on(unless_marker)
-    }
-
-    /// The same, where `object` says which object S3's own conditions see in a version.
-    pub fn condition_on(&self, object: ObjectIn) -> Option<Box<Condition<'_>>> {
-        let holds = move |it: Option<&ObjectInfo>| {
-            self.version_id.is_none_or(|id| id == it.map(|it| it.version_id))
-                && self.holds(object(it))
-        };
-        (*self != Self::default()).then(|| Box::new(holds) as _)
+        (*self != Self::default()).then(|| Box::new(|it: Option<&ObjectInfo>| self.holds(it)) as _)
     }
 
     /// As in S3, a size or a time alone does not demand that there is an object.

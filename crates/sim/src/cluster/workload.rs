@@ -2,7 +2,6 @@
 
 mod locks;
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -169,16 +168,11 @@ impl Workload {
             Request::List => client.list(self.any_query()).await.map(drop),
             Request::SetTags => client.set_tags(&name).await,
             Request::GetTags => client.get_tags(&name).await,
-            Request::CopyOntoItself if dice::chance(0.5) => client.link_onto_itself(&name).await,
             Request::CopyOntoItself => client.copy_onto_itself(&name).await,
             Request::InPassingBucket => in_passing_bucket(world, client).await,
             Request::GetVersion => {
                 let address = Address { name: &name, version_id: Some(any_id(client, &name)) };
                 client.get(address).await.map(drop)
-            }
-            Request::DeleteVersion if dice::chance(0.3) => {
-                let ids = BTreeSet::from_iter((0..5).map(|_| any_id(client, &name)));
-                client.delete_versions(&name, ids.into_iter().collect()).await
             }
             Request::DeleteVersion => client.delete_version(&name, any_id(client, &name)).await,
             Request::TagVersion => {

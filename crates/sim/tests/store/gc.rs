@@ -108,28 +108,3 @@ fn the_padding_of_tiny_objects_is_collected_long_before_the_disk_is_short_of_roo
     disk.audit();
     (0..KEYS).for_each(|n| assert_eq!(disk.get(n * 7_919 % KEYS), Ok(Some(body(n, 64)))));
 }
-
-#[test]
-fn the_moves_that_a_hard_disk_puts_off_leave_room_in_the_window_for_puts() {
-    const KEYS: u64 = 3_000;
-    const WINDOW_BYTES: u64 = 640 << 10;
-    let geometry = Geometry {
-        disk_bytes: 64 << 20,
-        extent_bytes: 256 << 10,
-        sector_bytes: 512,
-        block_bytes: 4096,
-    };
-    let config = Config { window_bytes: WINDOW_BYTES, ..Config::default() };
-    let (mut disk, body) = (Fixture::with(geometry, config, 0), body(0, 16 << 10));
-    let mut rng = Xoshiro256PlusPlus::seed_from_u64(0);
-    for n in 0..2 * KEYS {
-        disk.put(if n < KEYS { n } else { rng.random_range(0..KEYS) }, n + 1, &body).unwrap();
-    }
-    // A hard disk keeps more extents free, so it has much to collect at once.
-    disk.config.rotational = true;
-    disk.restart(Crash::Process).unwrap();
-    while disk.rig.step() {
-        assert!(disk.store.queued_bytes() < WINDOW_BYTES);
-    }
-    assert!(disk.store.stats().moved_bytes > 2 * WINDOW_BYTES);
-}

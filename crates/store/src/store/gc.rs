@@ -34,7 +34,6 @@ struct Move {
     done: usize,
     /// Where the next copies go.
     end: Place,
-    bytes: u32,
     written: Dependency,
 }
 
@@ -133,7 +132,7 @@ impl Store {
     fn step_gc(&mut self) -> bool {
         if !self.gc.scanner.stretch.is_empty() {
             self.copy_live_chunks()
-        } else if self.has_enough_moves() || self.should_gc_pause() {
+        } else if self.gc.moves.len() >= MOVES_IN_FLIGHT || self.should_gc_pause() {
             false
         } else if self.gc.scanner.at.is_some() {
             self.continue_scan(Purpose::Gc);
@@ -141,15 +140,6 @@ impl Store {
         } else {
             self.choose_victim()
         }
-    }
-
-    /// A busy hard disk puts off the writes of moves for seconds. If they filled the window, every
-    /// put would wait as long.
-    fn has_enough_moves(&self) -> bool {
-        let (moves, scheduler) = (&self.gc.moves, &self.medium.scheduler);
-        let unwritten = moves.iter().filter(|moved| !scheduler.is_durable(moved.written));
-        let bytes = unwritten.map(|moved| u64::from(moved.bytes));
-        moves.len() >= MOVES_IN_FLIGHT || (self.seeks() && scheduler.is_worth_a_flush(bytes.sum()))
     }
 
     /// Writes as much of the stretch that was read as fits in the GC output extent, or takes a
@@ -191,13 +181,7 @@ impl Store {
         let earlier = self.gc.moves.back().map_or(Dependency::NONE, |moved| moved.written);
         let written = self.medium.scheduler.and(earlier, written);
         self.note_gc(chunks.len());
-        self.gc.moves.push_back(Move {
-            chunks,
-            done: 0,
-            end: start.plus(padded),
-            bytes: padded,
-            written,
-        });
+        self.gc.moves.push_back(Move { chunks, done: 0, end: start.plus(padded), written });
         self.gc.head = Some(start.plus(padded));
         self.stats.moved_bytes += u64::from(bytes);
         true
@@ -230,9 +214,6 @@ impl Store {
                 self.medium.extents.close(before.extent, Dependency::NONE);
             }
         }
-        for (chunk, copy, _) in &moved.chunks {
-            self.medium.extents.sharing.begin_move(chunk, *copy);
-        }
         if self.medium.extents.held_bytes > 0 {
             self.holds.relocate(|chunk| moved.moved(chunk), &mut self.medium);
         }
@@ -249,9 +230,6 @@ impl Store {
                     return false;
                 }
             }
-        }
-        for (_, copy, _) in &moved.chunks {
-            self.medium.extents.sharing.forget_unless_shared(copy);
         }
         true
     }

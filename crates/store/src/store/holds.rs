@@ -227,12 +227,12 @@ impl Holds {
 }
 
 fn hold(chunk: &Chunk, medium: &mut Medium) {
-    medium.extents.add_owner(chunk, &medium.geometry);
+    medium.extents.refer(chunk.place);
     medium.extents.hold(chunk.place.extent, chunk.footprint(&medium.geometry).into());
 }
 
 fn unhold(chunk: &Chunk, medium: &mut Medium) {
-    medium.extents.remove_owner(chunk, &medium.geometry);
+    medium.extents.release(chunk.place);
     medium.extents.unhold(chunk.place.extent, chunk.footprint(&medium.geometry).into());
 }
 

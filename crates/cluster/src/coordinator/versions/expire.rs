@@ -80,8 +80,7 @@ impl Coordinator {
         let is_conditional = self.obeys(Rule::ExpiryIsConditional);
         let is_it =
             |now: Option<&ObjectInfo>| now.is_some_and(|it| it == judged || !is_conditional);
-        let (mut proposer, placement) =
-            self.prepare_if(null, &|it| is_it(crate::unless_marker(it))).await?;
+        let (mut proposer, placement) = self.prepare_if(null, &is_it).await?;
         let _turn = self.turn_to_delete(null).await?;
         let claim = self.claim_to_delete(&proposer, placement).await?;
         self.propose_expiry(&mut proposer, claim, Expiry { rules, removals: Vec::new() }).await

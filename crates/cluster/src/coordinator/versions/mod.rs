@@ -6,7 +6,7 @@
 //! - A put, or a delete without an id, reserves under the name and commits to a new register.
 //! - A get reads whichever register stands highest (`current.rs`).
 //! - All else is a claim on the name (`claims.rs`), which first settles its failed puts (`failed_puts.rs`).
-//! - So are deletes by id (`remove.rs`), and what a lifecycle rule expires (`expire.rs`).
+//! - So is what a lifecycle rule expires (`expire.rs`).
 //! - A delete by id is held to the version's lock (`locks.rs`).
 //! - Listings (`list.rs`) go through the registers name by name (`walk.rs`).
 
@@ -16,7 +16,6 @@ mod expire;
 mod failed_puts;
 mod list;
 mod locks;
-mod remove;
 mod walk;
 
 use std::sync::Arc;

@@ -15,6 +15,9 @@ use crate::maintenance::Maintenance;
 use crate::message::Refusal;
 use crate::{Error, ObjectInfo, pieces};
 
+/// The most versions that one claim deletes. It must also fit in a window, at so many bytes for each.
+const CLAIM_VERSIONS: u64 = 127;
+const REMOVAL_BYTES: u64 = 100;
 /// So many are gathered before they are sorted by partition, or as many as are found in this time.
 const GATHERED_VERSIONS: usize = 16_384;
 const GATHERING_TIME: Duration = Duration::from_secs(60);
@@ -54,7 +57,7 @@ impl<'a> Search<'a> {
         disk: &'a Maintenance,
         (bucket, revision): (&'a Arc<Bucket>, LifecycleRevision),
         filters: Filters,
-        (now_ms, day): (u64, Day),
+        now_ms: u64,
     ) -> Self {
         let rules = Vec::from_iter(filters.rules_of(bucket));
         let prefixes = BTreeSet::from_iter(rules.iter().map(|it| it.filter.prefix()));
@@ -69,7 +72,7 @@ impl<'a> Search<'a> {
             revision,
             rules,
             now_ms,
-            day,
+            day: disk.node.config.lifecycle_day,
             cursor: Some(Cursor::new(disk.node.map(), disk.replica.disk, names)),
             name: None,
             found: Vec::new(),
@@ -124,7 +127,8 @@ impl<'a> Search<'a> {
         let (kept, day) = (name.kept, self.day);
         match self.rule_for(name, &version, |it| it.noncurrent_due_ms(since_ms, kept, day)).await {
             Some(rule) => {
-                if name.old.versions.len() >= self.disk.node.config.versions_a_claim() {
+                let most = CLAIM_VERSIONS.min(self.disk.node.config.window_bytes / REMOVAL_BYTES);
+                if name.old.versions.len() as u64 >= most {
                     self.propose_old(name, name.old.beneath);
                 }
                 let needed = rule.noncurrent.map_or(0, |it| it.newer_versions);

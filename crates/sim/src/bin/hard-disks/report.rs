@@ -97,11 +97,6 @@ pub fn print_disks(world: &World, disk_bytes: u64, readings: &[Reading]) {
         gained(|it| it.moved_bytes) / put_bytes,
         gained(|it| it.io.written_bytes) / put_bytes,
     );
-    let range = |reading: &Reading| {
-        let used = reading.stores.iter().map(|it| it.used_bytes * 100 / it.capacity_bytes.max(1));
-        format!("{}-{}", used.clone().min().unwrap_or(0), used.max().unwrap_or(0))
-    };
-    println!("  % of capacity used: {}", Vec::from_iter(readings.iter().map(range)).join(" "));
     let extent_bytes = u64::from(world.layout.geometry.extent_bytes);
     let free = |reading: &Reading| reading.mean(|it| u64::from(it.free_extents) * extent_bytes);
     let free: Vec<_> = readings.iter().map(|it| format!("{:.1}", percent(free(it)))).collect();

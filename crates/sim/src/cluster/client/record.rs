@@ -119,7 +119,6 @@ impl Client {
         let start = if self.has_versions() { history.tick() } else { 0 };
         let line = self.line(name, start, action.condition().is_none().then(|| put(None)));
         let test = |found: Option<&ObjectInfo>| {
-            let found = cairn_cluster::unless_marker(found);
             let value = found.map(|it| Value::of(it).id);
             let holds = action.condition().is_none_or(|it| Condition::holds(it, value));
             let sight = found.map_or(Sight::NoObject, |it| Sight::Current(model_version(it), None));

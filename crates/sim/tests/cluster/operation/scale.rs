@@ -42,29 +42,6 @@ fn thirty_nodes_of_twelve_disks_lose_a_node_under_load() {
     passed.expect("no promise is broken");
 }
 
-/// Each delta is a wait for some put, and every node is sent it.
-#[test]
-fn a_silent_node_is_recorded_as_behind_in_a_few_deltas_however_many_disks_it_has() {
-    let layout = || {
-        let mut layout = Layout { drives: 12, zones: 3, ..Layout::plain(3) };
-        layout.upkeep.partitions_per_disk = 20;
-        (layout.upkeep.silent_after, layout.upkeep.rebuild_after) = (ms(60_000), ms(120_000));
-        layout.upkeep.seal_every = ms(20_000);
-        layout
-    };
-    let passed = script(Run::quiet(0), layout, async |world| {
-        let [writer, silent] = [0, 1].map(|it| world.machines()[it].id);
-        let (_cut, before) = (world.isolate(silent), world.map().epoch().0);
-        for key in 0..200 {
-            world.client(writer).put(&Workload::name(key), 100).await.expect("two are well");
-        }
-        let deltas = world.map().epoch().0 - before;
-        assert!(deltas < 10, "{deltas} deltas");
-        Ok(())
-    });
-    passed.expect("no promise is broken");
-}
-
 #[test]
 fn every_listing_is_answered_though_some_partition_changes_epoch_during_each() {
     let layout = || {

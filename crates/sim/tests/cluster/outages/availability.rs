@@ -13,7 +13,7 @@ use cairn_sim::cluster::machinery::executor::{fail, now, sleep};
 use cairn_sim::cluster::{Layout, Storm, WINDOW_BYTES, Workload, World, ms, script};
 use futures::future::{join, join_all};
 
-use crate::stage::{B, C, WRITER, campaign, holds_with};
+use crate::stage::campaign;
 
 /// No single request may take longer.
 const LIMIT: Duration = ms(1000);
@@ -74,24 +74,4 @@ fn no_request_through_the_other_nodes_fails_or_takes_a_second() {
     };
     let summary = campaign(300).run(|run| script(run, layout, scene).map(|it| it.counters));
     summary.expect_no_violation();
-}
-
-/// C has not seen the key get its date, as if it had just opened. So the second put waits for that second
-/// to end, and then for B to be marked.
-#[test]
-#[should_panic(expected = "all say: a put took over a second")]
-fn known_issue_a_put_that_waits_for_its_dates_second_and_for_a_mark_takes_over_a_second() {
-    holds_with(
-        |it| it.config = layout().config,
-        async |stage| {
-            sleep(ms(2000 - u64::from(now().subsec_millis()))).await;
-            let unseen = stage.hold(WRITER, [C], "Reserve");
-            stage.put().await?;
-            drop(unseen);
-            let (_silent, began) = (stage.hold(WRITER, [B], ""), now());
-            stage.put().await?;
-            assert!(now() - began <= LIMIT, "a put took over a second");
-            Ok(())
-        },
-    );
 }

@@ -242,30 +242,6 @@ fn the_drive_gets_a_few_first_reads_to_sort_and_no_long_run_beside_them() {
 }
 
 #[test]
-fn an_overdue_run_goes_beside_a_first_read_only_once_it_is_starving() {
-    for (more, requests) in [(Duration::ZERO, 1), (STARVING_AFTER, 2)] {
-        let mut bench = Bench::new(POLICIES[0]);
-        bench.read(0, 4 * MIB, Priority::Bulk, Activity::Get);
-        bench.scheduler.set_time(BULK_DEADLINE + more);
-        bench.get();
-        bench.submit();
-        assert_eq!(bench.starts().len(), requests);
-    }
-}
-
-#[test]
-fn a_run_that_has_given_way_goes_ahead_of_a_commit_that_is_due_only_once_it_is_starving() {
-    for (more, commits) in [(Duration::ZERO, true), (STARVING_AFTER, false)] {
-        let mut bench = Bench::new(POLICIES[0]);
-        bench.read(0, 4 * MIB, Priority::Bulk, Activity::Get);
-        bench.scheduler.elevator.gave_way = true;
-        bench.scheduler.await_batch(SECTOR);
-        bench.scheduler.set_time(BULK_DEADLINE + more);
-        assert_eq!(bench.scheduler.may_commit(), commits);
-    }
-}
-
-#[test]
 fn long_runs_go_one_at_a_time_and_housekeeping_last() {
     let mut bench = Bench::new(POLICIES[0]);
     let places @ [body, bulk, gc, scrub, lazy] = [1, 2, 3, 4, 5].map(scattered);
