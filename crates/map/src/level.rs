@@ -19,8 +19,10 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// Tags on buckets.
     pub const BUCKET_TAGS: Self = Self(2);
+    /// What the fixes after release 0.2.0 add to the map and to messages.
+    pub const THIRD: Self = Self(3);
     /// The highest that this build knows.
-    pub const LATEST: Self = Self::BUCKET_TAGS;
+    pub const LATEST: Self = Self::THIRD;
 
     /// Fails unless a node that knows this level may work in a cluster that has `level`.
     pub fn covers(self, level: Self) -> Result<(), UnknownLevel> {
