@@ -17,7 +17,7 @@ fn client(etcd: &EtcdCluster) -> Arc<Etcd> {
 }
 
 /// Repeats `call` while the registry is unavailable, and gives how often it was, too.
-async fn patiently<T>(call: impl AsyncFn() -> Result<T, Error>) -> (Result<T, Error>, u32) {
+pub async fn patiently<T>(call: impl AsyncFn() -> Result<T, Error>) -> (Result<T, Error>, u32) {
     let (started, mut failures) = (Instant::now(), 0);
     loop {
         match call().await {

@@ -4,6 +4,7 @@
 
 mod contract;
 mod etcd_faults;
+mod etcd_links;
 #[path = "../harness/mod.rs"]
 mod harness;
 

@@ -19,7 +19,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
-use super::client::{Client, MEMBER_TIMEOUT};
+use super::client::{Client, MEMBER_TIMEOUT, root_cause};
 use super::{EtcdConfig, EtcdTls};
 
 /// The page is some 150 KB long.
@@ -68,6 +68,23 @@ impl Process {
     }
 }
 
+/// A member's process, or `None` if its answer does not show that.
+pub(super) type Look = Result<Option<Process>, Failure>;
+
+/// Why a member gave no answer. It says nothing of whether that member has restarted.
+#[derive(Clone)]
+pub(super) struct Failure {
+    pub why: String,
+    /// Something listens there. It may be a port that speaks only gRPC, as some just hang up.
+    pub was_reached: bool,
+}
+
+impl Failure {
+    fn of(member: &Uri, error: &(dyn std::error::Error + 'static)) -> Self {
+        Self { why: format!("{member}: {}", root_cause(error)), was_reached: false }
+    }
+}
+
 pub(super) struct Metrics {
     members: Vec<Uri>,
     tls: Option<TlsConnector>,
@@ -98,11 +115,12 @@ impl Metrics {
         self.members.len()
     }
 
-    /// For each member that answers, its process, if it shows that.
-    pub fn processes<'a>(&'a self, client: &'a Client) -> BoxStream<'a, Option<Process>> {
+    /// What each member shows, as it comes.
+    pub fn looks<'a>(&'a self, client: &'a Client) -> BoxStream<'a, Look> {
         let look = move |member| async move {
-            let page = tokio::time::timeout(MEMBER_TIMEOUT, self.page(member)).await.ok()?.ok()?;
-            Some(Process::on_page(&String::from_utf8_lossy(&page)))
+            let page = tokio::time::timeout(MEMBER_TIMEOUT, self.page(member)).await;
+            let page = page.map_err(|error| Failure::of(member, &error))??;
+            Ok(Process::on_page(&String::from_utf8_lossy(&page)))
         };
         let ask = |(index, member)| async move {
             match look(member).await? {
@@ -110,23 +128,28 @@ impl Metrics {
                     client.mark(index, &format!("{MARK_PREFIX}{}", rand::random::<u64>())).await;
                     look(member).await
                 }
-                process => Some(process),
+                process => Ok(process),
             }
         };
-        FuturesUnordered::from_iter(self.members.iter().enumerate().map(ask))
-            .filter_map(std::future::ready)
-            .boxed()
+        FuturesUnordered::from_iter(self.members.iter().enumerate().map(ask)).boxed()
     }
 
-    async fn page(&self, member: &Uri) -> io::Result<Bytes> {
+    async fn page(&self, member: &Uri) -> Result<Bytes, Failure> {
+        let failure = |error: io::Error| Failure::of(member, &error);
         let host = member.host().unwrap_or_default();
         let name = host.trim_matches(['[', ']']);
         let tls = self.tls.as_ref().filter(|_| member.scheme_str() == Some("https"));
         let port = member.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 });
-        let stream = self.dial(name, port).await?;
-        let Some(tls) = tls else { return get(stream, host).await };
-        let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
-        get(tls.connect(name, stream).await?, host).await
+        let stream = self.dial(name, port).await.map_err(failure)?;
+        let page = match tls {
+            None => get(stream, host).await,
+            Some(tls) => {
+                let name = ServerName::try_from(name.to_owned());
+                let name = name.map_err(|error| Failure::of(member, &error))?;
+                get(tls.connect(name, stream).await.map_err(failure)?, host).await
+            }
+        };
+        page.map_err(|error| Failure { was_reached: true, ..failure(error) })
     }
 
     async fn dial(&self, host: &str, port: u16) -> io::Result<TcpStream> {
@@ -149,8 +172,14 @@ async fn get(stream: impl AsyncRead + AsyncWrite + Unpin, host: &str) -> io::Res
     let (mut sender, connection) =
         http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
     let exchange = async move {
-        // A port that speaks only gRPC hangs up. That is an answer, which shows nothing.
-        let Ok(response) = sender.send_request(request).await else { return Ok(Bytes::new()) };
+        let response = match sender.send_request(request).await {
+            // A port that speaks only gRPC. That is an answer, which shows nothing.
+            Err(error) if error.is_parse() => return Ok(Bytes::new()),
+            response => response.map_err(io::Error::other)?,
+        };
+        if response.status().is_server_error() {
+            return Err(io::Error::other(response.status().to_string()));
+        }
         let page = Limited::new(response.into_body(), MAX_PAGE_BYTES).collect().await;
         Ok(page.map_err(io::Error::other)?.to_bytes())
     };

@@ -6,9 +6,7 @@
 //! of all that etcd has, since any fewer may be left over from before a restore.
 //!
 //! If too few members are listed, or show their processes, each client takes etcd to have restarted before its
-//! own first check, and begins a run.
-
-use std::sync::atomic::Ordering::Relaxed;
+//! own first check, and begins a run. If too few answer, nothing is known, and nothing is written.
 
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
@@ -16,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Etcd;
 use super::layout::{decode, encode};
 use super::messages::{Compare, KeyValue, Operation, Range};
-use super::metrics::Process;
+use super::metrics::{Failure, Look, Process};
 use crate::registry::{Error, Run, RunId};
 
 pub(super) const HIDDEN: &str = "too few of etcd's members show their start times, so each node that \
@@ -46,14 +44,31 @@ struct Record {
 struct Census {
     /// How many etcd has, or are listed if that is more.
     members: usize,
-    answers: usize,
+    listed: usize,
     /// At most one for each member.
     seen: Vec<Process>,
+    failures: Vec<Failure>,
 }
 
 impl Census {
     fn can_tell(&self) -> bool {
         self.seen.len() > self.members / 2
+    }
+
+    /// Says so if it is failures that keep this census from telling, and not how etcd is set up.
+    /// Members that have never shown their processes may hide them by hanging up.
+    fn why_unknown(&self, recorded: &Record) -> Option<String> {
+        let example = &self.failures.first().filter(|_| !self.can_tell())?.why;
+        let unreached = self.failures.iter().filter(|it| !it.was_reached).count();
+        let have_shown = recorded.processes.len() > recorded.members / 2;
+        let would_tell = self.seen.len() + self.failures.len() > self.members / 2;
+        (unreached > self.listed / 2 || (have_shown && would_tell)).then(|| {
+            format!(
+                "most of etcd's members do not answer at /metrics ({example}), so a node that starts \
+                 has to wait; check the network, the nodes' certificate for etcd, and the URLs in \
+                 `registry.etcd` and `registry.etcd_metrics`"
+            )
+        })
     }
 }
 
@@ -103,15 +118,14 @@ impl Etcd {
         loop {
             // First, so that the processes are known to have lasted through this reading.
             let (recorded, unchanged) = self.record().await?;
-            let census = self.census().await?;
+            let census = self.census(&recorded).await?;
+            if let Some(why) = census.why_unknown(&recorded) {
+                return Err(Error::Unavailable(why));
+            }
             let can_tell = census.can_tell();
-            let goes_on = if can_tell {
-                recorded.has_most_of(&census)
-            } else if census.answers >= self.metrics.listed().div_ceil(2) {
-                self.drawn.lock().is_some_and(|run| recorded.began_with_or_after(run))
-            } else {
-                let why = "most of etcd's members do not answer at /metrics";
-                return Err(Error::Unavailable(why.into()));
+            let goes_on = match can_tell {
+                true => recorded.has_most_of(&census),
+                false => self.drawn.lock().is_some_and(|run| recorded.began_with_or_after(run)),
             };
             let mut record = if goes_on { recorded.clone() } else { self.successor(&recorded) };
             // Otherwise a restored member would be put on record under the run before.
@@ -141,7 +155,7 @@ impl Etcd {
     /// Whether most members show that `run` goes on. It does not wait for the rest, and notes nothing.
     pub(super) async fn most_are_still_in(&self, run: Run) -> Result<bool, Error> {
         let (recorded, members) = (self.record().await?.0, self.client.voting_members().await?);
-        let (mut pages, mut answers) = (self.metrics.processes(&self.client), Vec::new());
+        let (mut pages, mut answers) = (self.metrics.looks(&self.client), Vec::new());
         while !recorded.has_most_of(&self.count(&members, &answers)) {
             let Some(answer) = pages.next().await else { return Ok(false) };
             answers.push(answer);
@@ -165,8 +179,9 @@ impl Etcd {
 
     /// What goes with the founding of a log.
     pub(super) async fn begin_vouched_run(&self) -> Result<Operation, Error> {
-        let mut record = self.successor(&self.record().await?.0);
-        record.note(&self.census().await?);
+        let recorded = self.record().await?.0;
+        let mut record = self.successor(&recorded);
+        record.note(&self.census(&recorded).await?);
         self.note_raft_lead(&mut record).await?;
         Ok(self.put(&record.vouched()))
     }
@@ -181,25 +196,27 @@ impl Etcd {
 
     /// Whether this client can tell when etcd restarts. If not, its warnings say what to do.
     pub async fn shows_restarts(&self) -> Result<bool, Error> {
-        Ok(self.census().await?.can_tell())
+        Ok(self.census(&Record::default()).await?.can_tell())
     }
 
-    async fn census(&self) -> Result<Census, Error> {
+    async fn census(&self, recorded: &Record) -> Result<Census, Error> {
         let members = self.client.voting_members().await?;
-        let answers: Vec<_> = self.metrics.processes(&self.client).collect().await;
-        let census = self.count(&members, &answers);
-        self.hides_restarts.store(!census.can_tell(), Relaxed);
+        let looks: Vec<_> = self.metrics.looks(&self.client).collect().await;
+        let census = self.count(&members, &looks);
+        *self.restarts_warning.lock() = (!census.can_tell())
+            .then(|| census.why_unknown(recorded).unwrap_or_else(|| HIDDEN.into()));
         Ok(census)
     }
 
-    fn count(&self, members: &[u64], answers: &[Option<Process>]) -> Census {
-        let mut seen: Vec<_> = answers.iter().flatten().cloned().collect();
+    fn count(&self, members: &[u64], looks: &[Look]) -> Census {
+        let mut seen: Vec<_> = looks.iter().flatten().flatten().cloned().collect();
         // The pages may be those of some other etcd.
         seen.retain(|process| members.iter().any(|&id| process.is_of(id)));
         seen.sort_by(|a, b| a.member.cmp(&b.member));
         seen.dedup_by(|a, b| a.member == b.member);
-        let members = members.len().max(self.metrics.listed());
-        Census { members, answers: answers.len(), seen }
+        let failures = looks.iter().filter_map(|look| look.clone().err()).collect();
+        let listed = self.metrics.listed();
+        Census { members: members.len().max(listed), listed, seen, failures }
     }
 
     fn successor(&self, earlier: &Record) -> Record {

@@ -1,0 +1,86 @@
+//! The etcd registry while its connections fail, and etcd itself goes on.
+
+use std::sync::{Arc, Mutex};
+
+use cairn_map::registry::{Error, Etcd, EtcdConfig, Registry};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::contract::founded;
+use crate::etcd_faults::patiently;
+use crate::harness::EtcdCluster;
+
+/// What becomes of a new connection.
+#[derive(Debug, Clone, Copy)]
+enum Fate {
+    PassedOn,
+    /// As by a machine that hangs, and is then reset.
+    KeptInSilence,
+    Reset,
+    /// As by a proxy.
+    BadGateway,
+}
+
+/// URLs in front of the members, which their certificates fit.
+async fn links(etcd: &EtcdCluster, fate: &Arc<Mutex<Fate>>) -> Vec<String> {
+    let mut urls = Vec::new();
+    for url in etcd.endpoints() {
+        let (scheme, member) = url.split_once("://").unwrap();
+        let member: std::net::SocketAddr = member.parse().unwrap();
+        let listener = TcpListener::bind((member.ip(), 0)).await.unwrap();
+        urls.push(format!("{scheme}://{}", listener.local_addr().unwrap()));
+        let serve = async move |mut client: TcpStream, fate| match fate {
+            Fate::PassedOn => {
+                let mut member = TcpStream::connect(member).await?;
+                copy_bidirectional(&mut client, &mut member).await.map(drop)
+            }
+            Fate::KeptInSilence => std::future::pending().await,
+            Fate::Reset => client.peek(&mut [0]).await.map(drop),
+            Fate::BadGateway => {
+                let _request = client.read(&mut [0; 1024]).await?;
+                client.write_all(b"HTTP/1.0 502 Bad Gateway\r\n\r\n").await
+            }
+        };
+        let fate = fate.clone();
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                let fate = *fate.lock().unwrap();
+                tokio::spawn(async move { serve(client, fate).await });
+            }
+        });
+    }
+    urls
+}
+
+fn assert_unknown<T: std::fmt::Debug>(outcome: Result<T, Error>, registry: &Etcd) {
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+    let warnings = registry.warnings();
+    assert!(warnings.iter().all(|it| it.contains("certificate for etcd")), "{warnings:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_is_dialled_again_if_it_never_ends_the_handshake_of_tls() {
+    let (etcd, fate) = (EtcdCluster::start_with_tls(), Arc::new(Mutex::new(Fate::KeptInSilence)));
+    let endpoints = links(&etcd, &fate).await[..1].to_vec();
+    let registry = Etcd::new(&EtcdConfig { endpoints, ..etcd.config("/cairn") }).unwrap();
+    assert!(matches!(registry.read(None).await, Err(Error::Unavailable(_))));
+    *fate.lock().unwrap() = Fate::PassedOn;
+    assert!(matches!(patiently(async || registry.read(None).await).await.0, Err(Error::Empty)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_request_for_metrics_that_fails_is_no_restart() {
+    let (etcd, fate) = (EtcdCluster::start(), Arc::new(Mutex::new(Fate::PassedOn)));
+    let config = EtcdConfig { metrics: links(&etcd, &fate).await, ..etcd.config("/cairn") };
+    let founder = Etcd::new(&config).unwrap();
+    founded(&founder).await;
+    let run = patiently(async || founder.check_run().await).await.0;
+    for fault in [Fate::Reset, Fate::BadGateway] {
+        let starting = Etcd::new(&config).unwrap();
+        *fate.lock().unwrap() = fault;
+        assert_unknown(starting.check_run().await, &starting);
+        *fate.lock().unwrap() = Fate::PassedOn;
+        assert_eq!(patiently(async || starting.check_run().await).await.0, run, "{fault:?}");
+        assert!(starting.warnings().is_empty());
+    }
+}
