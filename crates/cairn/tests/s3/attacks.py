@@ -147,6 +147,19 @@ class Attacks(BucketTest):
         self.assertEqual(Answer(self.crowd[-1], "POST").outcome, (400, "EntityTooLarge"))
         self.assert_logged("a form broke its policy")
 
+    def test_requests_for_credentials_come_a_byte_at_a_time(self):
+        head = b"POST / HTTP/1.1\r\nHost: any\r\nAuthorization: none\r\nContent-Length: 8000\r\n\r\n"
+        with self.within_budget():
+            self.hold(S3, 32, head)
+            for connection in self.crowd:
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            for _ in range(4000):
+                for connection in self.crowd:
+                    with contextlib.suppress(ConnectionError):
+                        connection.send(b"a")
+                time.sleep(0.001)
+            self.assert_served()
+
     def test_uploads_declare_much_and_send_little(self):
         form = Form(self.s3.generate_presigned_post(self.bucket, "key"), bytes(15 * MIB))
         url = self.s3.generate_presigned_url("put_object", self.at("key"))

@@ -2,7 +2,9 @@
 
 import base64
 import hashlib
+import hmac
 import itertools
+import json
 import time
 from urllib.parse import quote
 
@@ -17,6 +19,21 @@ SPELLINGS = [
     *("mine/../other", "mine/%2E%2E/other", "mine%2F..%2Fother", "mine/..%5Cother", "mine/%252E%252E/other"),
     *("/other", "./other", "%6Fther", "other%00mine/", "mine/%00other", "mine/%FF", "other%3F/mine/", "other;mine/"),
 ]
+
+
+def self_made(key, resources=("*",), name="any", life_s=3600):
+    """Temporary credentials that allow every action on `resources`, and that no node was asked for."""
+    number = lambda n: bytes([n]) if n < 128 else bytes([n & 127 | 128]) + number(n >> 7)
+    text = lambda it: number(len(it)) + it.encode()
+    texts = lambda them: number(len(them)) + b"".join(map(text, them))
+    encode = lambda it: base64.urlsafe_b64encode(it).rstrip(b"=")
+    policy = b"\1\1\0" + texts(["*"]) + texts(resources) + b"\0"
+    token = encode(text(key.id) + text(name) + number(2 * int(time.time() + life_s)) + policy + b"\7")
+    return {
+        "aws_access_key_id": "CT" + hashlib.sha256(token).hexdigest()[:18].upper(),
+        "aws_secret_access_key": encode(hmac.digest(f"session {key.secret}".encode(), token, "sha256")[:30]).decode(),
+        "aws_session_token": token.decode(),
+    }
 
 
 class GettingRound(Test):
@@ -156,3 +173,82 @@ class GettingRound(Test):
         key_id = "CT" + hashlib.sha256(token).hexdigest()[:18].upper()
         request = Signed("GET", "/", headers={"x-amz-security-token": token.decode()}, access_key=key_id)
         self.assertEqual(request.send().outcome, (403, "SignatureDoesNotMatch"))
+
+    def test_a_token_that_a_keys_holder_writes_passes_the_limits_of_assume_role(self):
+        key = Key(READ, self.bucket)
+        listing = lambda **token: code_of(using(self_made(key, **token)).list_objects_v2, Bucket=self.bucket)
+        self.assertIsNone(listing())
+        for beyond in [
+            {"resources": ["*", "*" + "a" * 300 + "b"]},
+            {"resources": ["*"] + [""] * 1000},
+            {"resources": ["*"] + [""] * 40_000},
+            {"name": "n" * 65},
+            {"life_s": 86_400},
+        ]:
+            self.assertEqual(listing(**beyond), "InvalidToken", str(beyond)[:50])
+        for resources in ["*"] * 496, ["*", "arn:aws:s3:::" + "a" * 1960]:
+            longest = {"Statement": {"Effect": "Allow", "Action": "*", "Resource": resources}}
+            identity = assume(identity_of(key), Policy=json.dumps(longest, separators=",:"), DurationSeconds=12 * 3600)
+            using(identity).list_objects_v2(Bucket=self.bucket)
+
+    def test_a_policy_that_repeats_a_field_is_refused(self):
+        parent, like = identity_of(Key(READ, self.bucket)), '"StringLike":{"s3:prefix":"a"}'
+        statement = lambda more: '{"Effect":"Deny","Action":"*","Resource":"*"' + more + "}"
+        refusal = lambda statements: code_of(assume, parent, Policy='{"Statement": ' + statements + "}")
+        self.assertIsNone(refusal(statement(',"Condition":{' + like + "}")))
+        for more in [
+            *(',"Effect":"Allow"', ',"Action":"s3:GetObject"', ',"Resource":[]', r',"\u0052esource":[]'),
+            *(',"Condition":{},"Condition":{}', ',"Condition":{' + f"{like},{like}" + "}", ',"Condition":{"StringLike":null}'),
+            ',"Condition":{"StringLike":{"s3:prefix":"a","s3:prefix":"b"}}',
+        ]:
+            for statements in statement(more), f"[{statement(more)}]":
+                self.assertEqual(refusal(statements), "MalformedPolicyDocument", statements)
+        self.assertEqual(refusal(statement("") + ',"Statement":[]'), "MalformedPolicyDocument")
+
+    def denied_only(self, action):
+        return using(assume(identity_of(Key(WRITE, self.bucket)), allow("s3:*", "*"), allow(action, "*", Effect="Deny")))
+
+    def test_attributes_take_their_own_action(self):
+        self.put("key")
+        asked = self.at("key") | {"ObjectAttributes": ["ETag"]}
+        self.denied_only("s3:GetObjectVersionAttributes").get_object_attributes(**asked)
+        self.assert_denied(self.denied_only("s3:GetObjectAttributes").get_object_attributes, **asked)
+        for action in "s3:GetObjectAttributes", "s3:GetObjectVersionAttributes", "s3:GetObject":
+            self.assert_denied(self.denied_only(action).get_object_attributes, **asked, VersionId="null")
+
+    def test_a_copy_carries_tags_only_with_leave_to_read_and_write_them(self):
+        self.s3.put_object(**self.at("tagged"), Tagging="a=b")
+        self.put("plain")
+        for action in "s3:GetObjectTagging", "s3:PutObjectTagging":
+            s3 = self.denied_only(action)
+            self.assert_denied(s3.copy_object, **self.at("refused"), CopySource=self.at("tagged"))
+            s3.copy_object(**self.at("copy"), CopySource=self.at("plain"))
+            s3.copy_object(**self.at("copy"), CopySource=self.at("tagged"), TaggingDirective="REPLACE")
+        self.assertNotIn("refused", self.keys())
+
+    def test_a_get_shows_neither_a_lock_nor_tags_that_a_policy_hides(self):
+        self.bucket += "-locked"
+        self.s3.create_bucket(Bucket=self.bucket, ObjectLockEnabledForBucket=True)
+        lock = {"ObjectLockMode": "GOVERNANCE", "ObjectLockRetainUntilDate": time.time() + 3600}
+        self.s3.put_object(**self.at("key"), **lock, ObjectLockLegalHoldStatus="ON", Tagging="a=b")
+        shown_by = {
+            "s3:GetObjectRetention": {"x-amz-object-lock-mode", "x-amz-object-lock-retain-until-date"},
+            "s3:GetObjectLegalHold": {"x-amz-object-lock-legal-hold"},
+            "s3:GetObjectTagging": {"x-amz-tagging-count"},
+        }
+        every = set().union(*shown_by.values())
+        for action, hidden in shown_by.items():
+            headers = self.denied_only(action).head_object(**self.at("key"))["ResponseMetadata"]["HTTPHeaders"]
+            self.assertEqual(every - set(headers), hidden)
+
+    def test_a_condition_on_what_an_object_is_like_takes_leave_to_get_it(self):
+        etag, s3 = self.put("key", SECRET)["ETag"], self.denied_only("s3:GetObject")
+        upload, parts = self.upload_one_part("key", b"")
+        self.assert_denied(s3.put_object, **self.at("key"), IfMatch=etag)
+        self.assert_denied(s3.complete_multipart_upload, **upload, **parts, IfMatch=etag)
+        self.assert_denied(s3.delete_object, **self.at("key"), IfMatchSize=len(SECRET))
+        batch = s3.delete_objects(Bucket=self.bucket, Delete={"Objects": [{"Key": "key", "ETag": etag}]})
+        self.assertEqual(batch["Errors"][0]["Code"], "AccessDenied")
+        self.assert_holds("key", SECRET)
+        s3.put_object(**self.at("new"), IfNoneMatch="*")
+        s3.delete_object(**self.at("new"), IfMatch="*")

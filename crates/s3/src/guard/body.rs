@@ -6,7 +6,7 @@ use hyper::HeaderMap;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONTENT_LENGTH, HeaderValue, TRANSFER_ENCODING};
 use s3s::header::X_AMZ_DECODED_CONTENT_LENGTH;
-use s3s::{Body, S3Result, s3_error};
+use s3s::{Body, S3Error, S3Result, s3_error};
 
 use super::operation::Input;
 use super::{Guard, xml};
@@ -45,7 +45,7 @@ impl Guard {
             Input::Payload if is_undeclared(&body, headers) => {
                 let (most, memory) = (Verifier::new(MAX_SHORT_BYTES), Charge::new(connection));
                 let whole = Payload::of_request(body, most, memory, stall_timeout);
-                let whole = Box::pin(whole.collect_undeclared()).await?;
+                let whole = Box::pin(whole.collect_undeclared(needs_length)).await?;
                 let verifier = Verifier::for_request(headers, Some(whole.len() as u64), chain)?;
                 let (verifier, memory) =
                     (verifier.with_checksum(headers)?, Charge::new(connection));
@@ -79,6 +79,10 @@ impl Guard {
             }
         }
     }
+}
+
+pub(super) fn needs_length(most_bytes: u64) -> S3Error {
+    s3_error!(MissingContentLength, "a body over {} MiB needs a Content-Length", most_bytes >> 20)
 }
 
 /// Whether it comes in HTTP's chunks, and no header gives its length. One that does may be signed.

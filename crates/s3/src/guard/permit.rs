@@ -3,9 +3,11 @@
 //! **Invariant:** an operation gets its buckets from its [`Permit`], and never by name. So it can
 //! reach none that was not checked here, not even a newer one of the same name.
 
+mod extra_actions;
+
 use std::sync::Arc;
 
-use cairn_cluster::{Address, Coordinator, Error};
+use cairn_cluster::{Coordinator, Error};
 use cairn_map::{AccessKey, Bucket, Map, Public, Right};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
@@ -236,13 +238,11 @@ impl Permit {
         self.confirm_for(coordinator, None)
     }
 
-    /// The same for one delete, as the names in a batch are not known when it is admitted.
-    pub fn check_deletion(&self, coordinator: &Coordinator, of: Address) -> S3Result<()> {
-        let subject = Subject::Object(of.name.into());
-        self.confirm_for(
-            coordinator,
-            Some(&Usage::named("DeleteObject", subject, of.version_id.is_some())),
-        )
+    /// The same for one delete, as the names in a batch are not known when it is admitted. A policy
+    /// cannot change, so it is matched [only once](Self::require_on).
+    pub fn check_deletion(&self, coordinator: &Coordinator, name: &str) -> S3Result<()> {
+        let usage = Usage { subject: Subject::Object(name.into()), actions: Default::default() };
+        self.confirm_for(coordinator, Some(&usage))
     }
 
     fn confirm_for(&self, coordinator: &Coordinator, other: Option<&Usage>) -> S3Result<()> {

@@ -2,10 +2,9 @@
 //!
 //! What is not understood is refused, as to pass over it could allow more than its writer meant.
 
-use std::collections::BTreeMap;
-
 use s3s::{S3Error, S3ErrorCode, S3Result};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
 use wildmatch::WildMatch;
 
 use super::usage::{Subject, Usage};
@@ -16,7 +15,9 @@ const MAX_POLICY_BYTES: usize = 2048;
 const MAX_FLOATING_BYTES: usize = 256;
 const ARN: &str = "arn:aws:s3:::";
 
+/// It is within the limits, whether it comes from JSON or from a token.
 #[derive(Serialize, Deserialize)]
+#[serde(try_from = "Vec<Statement>")]
 pub struct Policy(Vec<Statement>);
 
 /// Patterns have `*` and `?`.
@@ -37,7 +38,7 @@ enum Effect {
     Deny,
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 enum Comparison {
     StringEquals,
     StringLike,
@@ -50,7 +51,7 @@ struct WrittenPolicy {
     _version: Option<String>,
     #[serde(rename = "Id")]
     _id: Option<String>,
-    statement: List<serde_json::Value>,
+    statement: Box<RawValue>,
 }
 
 #[derive(Deserialize)]
@@ -62,7 +63,20 @@ struct WrittenStatement {
     action: List<String>,
     resource: List<String>,
     #[serde(default)]
-    condition: BTreeMap<Comparison, Compared>,
+    condition: WrittenCondition,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "PascalCase")]
+struct WrittenCondition {
+    #[serde(deserialize_with = "not_null")]
+    string_equals: Option<Compared>,
+    #[serde(deserialize_with = "not_null")]
+    string_like: Option<Compared>,
+}
+
+fn not_null<'de, D: Deserializer<'de>>(json: D) -> Result<Option<Compared>, D::Error> {
+    Compared::deserialize(json).map(Some)
 }
 
 #[derive(Deserialize)]
@@ -88,15 +102,11 @@ impl<T> List<T> {
     }
 }
 
-impl Policy {
-    pub fn parse(json: &str) -> S3Result<Self> {
-        if json.len() > MAX_POLICY_BYTES {
-            return Err(malformed(format!("it may have {MAX_POLICY_BYTES} bytes at most")));
-        }
-        let written: WrittenPolicy = serde_json::from_str(json).map_err(malformed)?;
-        let parse = |it| Statement::new(serde_json::from_value(it).map_err(malformed)?);
-        let statements: Vec<_> =
-            written.statement.into_vec().into_iter().map(parse).collect::<S3Result<_>>()?;
+impl TryFrom<Vec<Statement>> for Policy {
+    type Error = S3Error;
+
+    fn try_from(statements: Vec<Statement>) -> S3Result<Self> {
+        check_length(statements.iter().map(Statement::least_json_bytes).sum())?;
         let floating =
             statements.iter().flat_map(Statement::names).filter_map(|it| it.split_once('*'));
         if floating.map(|(_, rest)| rest.len()).sum::<usize>() > MAX_FLOATING_BYTES {
@@ -106,8 +116,32 @@ impl Policy {
         }
         Ok(Self(statements))
     }
+}
+
+fn check_length(json_bytes: usize) -> S3Result<()> {
+    match json_bytes {
+        ..=MAX_POLICY_BYTES => Ok(()),
+        _ => Err(malformed(format!("it may have {MAX_POLICY_BYTES} bytes at most"))),
+    }
+}
+
+impl Policy {
+    pub fn parse(json: &str) -> S3Result<Self> {
+        check_length(json.len())?;
+        // Not through `Value` or a map, which keep only the last of a field that is repeated.
+        let written: WrittenPolicy = serde_json::from_str(json).map_err(malformed)?;
+        let written = match written.statement.get() {
+            many if many.starts_with('[') => serde_json::from_str(many),
+            one => serde_json::from_str(one).map(|it| vec![it]),
+        };
+        let statements = written.map_err(malformed)?.into_iter().map(Statement::new);
+        statements.collect::<S3Result<Vec<_>>>()?.try_into()
+    }
 
     pub fn allows(&self, bucket: &str, usage: &Usage) -> bool {
+        if usage.actions.is_empty() {
+            return true;
+        }
         let (resource, prefix) = match &usage.subject {
             Subject::Bucket => (bucket.to_owned(), None),
             Subject::Listing(prefix) => (bucket.to_owned(), Some(prefix.as_str())),
@@ -135,17 +169,29 @@ impl Statement {
         };
         let actions = written.action.into_vec().into_iter().map(|it| it.to_ascii_lowercase());
         let resources = written.resource.into_vec().into_iter();
-        let conditions = written.condition.into_iter();
+        let WrittenCondition { string_equals, string_like } = written.condition;
+        let conditions =
+            [(Comparison::StringEquals, string_equals), (Comparison::StringLike, string_like)]
+                .into_iter()
+                .filter_map(|(how, with)| Some((how, with?.prefix.into_vec())));
         let statement = Self {
             effect: written.effect,
             actions: actions.map(|it| without("s3:", it)).collect::<S3Result<_>>()?,
             resources: resources.map(|it| without(ARN, it)).collect::<S3Result<_>>()?,
-            conditions: conditions.map(|(how, with)| (how, with.prefix.into_vec())).collect(),
+            conditions: conditions.collect(),
         };
         if statement.names().any(|it| it.contains("${")) {
             return Err(malformed("variables are not implemented; write their values"));
         }
         Ok(statement)
+    }
+
+    /// No JSON says it in less: each list has a name, and each string two quotation marks and a comma.
+    fn least_json_bytes(&self) -> usize {
+        let of_conditions = self.conditions.iter().map(|(_, prefixes)| prefixes);
+        let lists = [&self.actions, &self.resources].into_iter().chain(of_conditions);
+        let of_strings = |list: &[String]| list.iter().map(|it| it.len() + 3).sum::<usize>();
+        lists.map(|list| r#""Action":"#.len() + of_strings(list)).sum()
     }
 
     /// Its resources and prefixes.

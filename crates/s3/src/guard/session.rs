@@ -11,15 +11,16 @@ use hmac::Mac;
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
 use s3s::dto::TimestampFormat;
-use s3s::{HttpResponse, S3Result, s3_error};
+use s3s::{HttpResponse, S3Error, S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::permit::{self, Signer};
 use super::policy::Policy;
 use super::query::Query;
-use super::{Guard, Head, now_s, sigv4};
-use crate::clients::Connection;
+use super::{Guard, Head, MAX_SKEW_S, now_s, sigv4};
+use crate::clients::{Charge, Connection};
+use crate::payload::{Payload, Verifier};
 use crate::signing::SigningKey;
 use crate::xml_answer::xml_answer_in;
 use crate::{payload, text};
@@ -29,7 +30,9 @@ pub const TOKEN: &str = "x-amz-security-token";
 
 const NAMESPACE: &str = "https://sts.amazonaws.com/doc/2011-06-15/";
 /// Room for the longest policy, percent-encoded.
-const MAX_REQUEST_BYTES: usize = 8 << 10;
+const MAX_REQUEST_BYTES: u64 = 8 << 10;
+/// Room for the longest policy, in Base64.
+const MAX_TOKEN_BYTES: usize = 4 << 10;
 const DEFAULT_LIFE_S: i64 = 3600;
 const MAX_LIFE_S: i64 = 12 * 3600;
 const MAX_NAME_BYTES: usize = 64;
@@ -49,6 +52,17 @@ pub struct Session {
 }
 
 impl Session {
+    /// Whoever holds a key can write its tokens, so one must pass the limits of `AssumeRole` again.
+    fn in_token(bytes: &[u8]) -> S3Result<Self> {
+        let session: Self = postcard::from_bytes(bytes).map_err(|_| beyond_limits())?;
+        // Its signer's clock is near both this node's and that of the node which made it.
+        let latest_s = now_s() + MAX_LIFE_S + 2 * MAX_SKEW_S;
+        if session.name.len() > MAX_NAME_BYTES || session.expires_s > latest_s {
+            return Err(beyond_limits());
+        }
+        session.check_time().map(|()| session)
+    }
+
     pub fn check_time(&self) -> S3Result<()> {
         match now_s() < self.expires_s {
             true => Ok(()),
@@ -88,6 +102,10 @@ impl Session {
     }
 }
 
+fn beyond_limits() -> S3Error {
+    s3_error!(InvalidToken, "AssumeRole gives no such token")
+}
+
 fn id_of(token: &str) -> String {
     let digest = text::hex(&Sha256::digest(token).into());
     format!("CT{}", String::from_utf8_lossy(&digest[..18]).to_uppercase())
@@ -112,14 +130,16 @@ impl Guard {
             let key = self.key(id).await?;
             return verify(&key.secret).map(|verified| (Signer { key, session: None }, verified));
         };
+        if token.len() > MAX_TOKEN_BYTES {
+            return Err(beyond_limits());
+        }
         let invalid = || s3_error!(InvalidToken, "the token does not belong to this access key");
         let bytes = BASE64.decode_to_vec(token).ok().filter(|_| id == id_of(token));
         let bytes = bytes.ok_or_else(invalid)?;
         let key = self.key(postcard::from_bytes(&bytes).map_err(|_| invalid())?).await?;
         let verified = verify(&secret_of(token, &key))?;
         // Only now: anybody can write a token, and its policy can take 24 times its length in memory.
-        let session: Session = postcard::from_bytes(&bytes).map_err(|_| invalid())?;
-        session.check_time()?;
+        let session = Session::in_token(&bytes)?;
         Ok((Signer { key, session: Some(Arc::new(session)) }, verified))
     }
 
@@ -134,14 +154,10 @@ impl Guard {
         if !head.parts.headers.contains_key(AUTHORIZATION) {
             return Err(permit::unsigned());
         }
-        let body =
-            http_body_util::BodyExt::collect(http_body_util::Limited::new(body, MAX_REQUEST_BYTES));
-        let body = tokio::time::timeout(self.config.stall_timeout(), body).await;
-        let body = (body.map_err(|_| payload::stalled())?)
-            .map_err(|_| {
-                s3_error!(MaxMessageLengthExceeded, "the request is too long, or cut short")
-            })?
-            .to_bytes();
+        let (most, patience) = (Verifier::new(MAX_REQUEST_BYTES), self.config.stall_timeout());
+        let body = Payload::of_request(body, most, Charge::new(connection), patience)
+            .collect_undeclared(|_| s3_error!(MaxMessageLengthExceeded, "the request is too long"));
+        let body = tokio::time::timeout(patience, body).await.map_err(|_| payload::stalled())??;
         let hash = text::hex(&Sha256::digest(&body).into());
         let hash = String::from_utf8_lossy(&hash);
         let authenticate = async {

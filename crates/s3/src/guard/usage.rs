@@ -30,6 +30,11 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// That of another operation on the same object or version.
+    pub fn beside(&self, operation: &'static str) -> Self {
+        Self::named(operation, self.subject.clone(), self.actions.contains(&"GetObjectVersion"))
+    }
+
     pub fn of(
         operation: &Operation,
         subject: Subject,
@@ -48,8 +53,17 @@ impl Usage {
         let action = match (operation, has_version) {
             // Each of its names is judged by itself.
             ("DeleteObjects", _) => return Self { subject, actions: SmallVec::new() },
-            ("GetObject" | "HeadObject" | "GetObjectAttributes", false) => "GetObject",
-            ("GetObject" | "HeadObject" | "GetObjectAttributes", true) => "GetObjectVersion",
+            ("GetObjectAttributes", _) => {
+                let mut usage = Self::named("GetObject", subject, has_version);
+                usage.actions.push(if has_version {
+                    "GetObjectVersionAttributes"
+                } else {
+                    operation
+                });
+                return usage;
+            }
+            ("GetObject" | "HeadObject", false) => "GetObject",
+            ("GetObject" | "HeadObject", true) => "GetObjectVersion",
             ("DeleteObject", true) => "DeleteObjectVersion",
             ("GetObjectAcl", true) => "GetObjectVersionAcl",
             ("PutObjectAcl", true) => "PutObjectVersionAcl",

@@ -55,7 +55,7 @@ impl Operations {
             }
             read => read?,
         };
-        let precondition = Precondition::in_headers(&request.headers)?;
+        let precondition = Precondition::in_headers(&request.headers, permit(&request.extensions))?;
         let assembled =
             self.assemble(permit(&request.extensions), &upload, &manifest, &precondition);
         let Stored { info, checksum, tags } = match assembled.await {

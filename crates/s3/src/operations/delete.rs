@@ -3,6 +3,7 @@
 use std::pin::pin;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use cairn_cluster::{Address, Bypass, Condition, ObjectInfo, VersionId};
 use futures::{StreamExt, stream};
@@ -28,13 +29,16 @@ const MAX_KEYS_A_BATCH: usize = 1000;
 const DELETES_IN_FLIGHT: usize = 128;
 /// In a large cluster it takes so many for each node, or few of them would share a call.
 const DELETES_PER_NODE: usize = 8;
+/// How long a batch's names are checked before other requests get the thread. A costly policy takes
+/// 0.3 ms for each.
+const TIME_SLICE: Duration = Duration::from_millis(1);
 
 /// The delete marker that a delete has added or removed, if any.
 type Outcome = S3Result<Option<VersionId>>;
 
 impl Operations {
     pub(super) async fn delete_object(&self, request: ObjectRequest<'_>) -> S3Result<HeaderMap> {
-        let precondition = Precondition::in_headers(&request.parts.headers)?;
+        let precondition = Precondition::in_headers(&request.parts.headers, request.permit)?;
         let (address, bypass) = (request.place()?.address, bypass_in(&request.parts.headers));
         let marker = self.delete(request.permit, address, &precondition, bypass).await?;
         let mut headers = HeaderMap::new();
@@ -55,8 +59,9 @@ impl Operations {
         }
         let (permit, objects) = (permit(&request.extensions), &batch.objects);
         let bypass = bypass_in(&request.headers);
+        let listed = &map_in_slices(objects, |object| allowed_delete(object, permit)).await;
         let deletes = stream::iter(in_turns(objects))
-            .map(|places| self.delete_in_turn(permit, objects, places, bypass))
+            .map(|places| self.delete_in_turn(permit, listed, places, bypass))
             .buffer_unordered(self.deletes_in_flight())
             .concat();
         let mut outcomes = self.coordinator.node().in_batches(deletes).await;
@@ -92,22 +97,20 @@ impl Operations {
         (nodes * DELETES_PER_NODE).clamp(DELETES_IN_FLIGHT, MAX_KEYS_A_BATCH)
     }
 
-    /// Deletes those of `objects` that are at these places, all of one key.
+    /// Deletes those of `listed` that are at these places, all of one key.
     async fn delete_in_turn(
         &self,
         permit: &Permit,
-        objects: &[ObjectIdentifier],
+        listed: &[S3Result<(Address<'_>, Precondition)>],
         places: Vec<usize>,
         bypass: Bypass,
     ) -> Vec<(usize, Outcome)> {
         let (mut outcomes, mut obstacle) = (Vec::new(), None::<S3Error>);
         for place in places {
-            let object = &objects[place];
-            let outcome = match (address(&object.key, object.version_id.as_deref()), &obstacle) {
-                (Err(error), _) => Err(error),
-                (_, Some(error)) => Err(repeated(error)),
-                (Ok(it), None) => {
-                    self.delete(permit, it, &Precondition::of_listed(object), bypass).await
+            let outcome = match (&listed[place], &obstacle) {
+                (Err(error), _) | (_, Some(error)) => Err(repeated(error)),
+                (Ok((it, precondition)), None) => {
+                    self.delete(permit, *it, precondition, bypass).await
                 }
             };
             // Each of the rest would wait as long, to fail in the same way.
@@ -129,7 +132,7 @@ impl Operations {
         precondition: &Precondition,
         bypass: Bypass,
     ) -> Outcome {
-        permit.check_deletion(&self.coordinator, asked)?;
+        permit.check_deletion(&self.coordinator, asked.name)?;
         let (bucket, address) = (permit.bucket(), self.address_to_change(permit, asked).await?);
         let Address { name, version_id } = address;
         let sender = self.spare_history(permit, name).await?;
@@ -163,6 +166,16 @@ impl Operations {
     }
 }
 
+/// What one entry of a batch asks, if the policy of its sender allows that.
+fn allowed_delete<'a>(
+    object: &'a ObjectIdentifier,
+    permit: &Permit,
+) -> S3Result<(Address<'a>, Precondition)> {
+    let address = address(&object.key, object.version_id.as_deref())?;
+    permit.require_on(Some(address), "DeleteObject")?;
+    Ok((address, Precondition::of_listed(object, permit)?))
+}
+
 /// The places of `objects`, in groups that may be deleted side by side. The versions of one key would
 /// only wait for each other. The oldest goes first, so that no get has to pass those that are gone.
 fn in_turns(objects: &[ObjectIdentifier]) -> Vec<Vec<usize>> {
@@ -177,4 +190,33 @@ fn in_turns(objects: &[ObjectIdentifier]) -> Vec<Vec<usize>> {
 
 fn repeated(error: &S3Error) -> S3Error {
     S3Error::with_message(error.code().clone(), error.message().unwrap_or_default().to_owned())
+}
+
+/// Lets other tasks run after each [`TIME_SLICE`].
+async fn map_in_slices<'a, T, U>(items: &'a [T], work: impl Fn(&'a T) -> U) -> Vec<U> {
+    let (mut results, mut began) = (Vec::new(), Instant::now());
+    for item in items {
+        if began.elapsed() >= TIME_SLICE {
+            tokio::task::yield_now().await;
+            began = Instant::now();
+        }
+        results.push(work(item));
+    }
+    results
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn other_tasks_run_between_slow_checks_of_a_batch() {
+        let other = tokio::spawn(async {});
+        let slow_check = |(): &()| {
+            let began = Instant::now();
+            while began.elapsed() < TIME_SLICE {}
+            other.is_finished()
+        };
+        assert_eq!(map_in_slices(&[(); 2], slow_check).await, [false, true]);
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::SystemTime;
 
-use cairn_cluster::{Condition, ObjectInfo};
+use cairn_cluster::{Address, Condition, ObjectInfo};
 use hyper::HeaderMap;
 use hyper::header::{HeaderName, IF_MATCH, IF_NONE_MATCH};
 use s3s::dto::{ETag, ObjectIdentifier};
@@ -11,6 +11,7 @@ use s3s::{S3Result, s3_error};
 use time::OffsetDateTime;
 
 use super::conditions::lists;
+use crate::guard::Permit;
 use crate::text;
 
 /// What a client demands of the object that its write replaces or deletes.
@@ -26,19 +27,20 @@ pub struct Precondition {
 
 impl Precondition {
     /// The guard has refused those of the headers that the operation does not take.
-    pub fn in_headers(headers: &HeaderMap) -> S3Result<Self> {
-        Ok(Self {
+    pub fn in_headers(headers: &HeaderMap, permit: &Permit) -> S3Result<Self> {
+        let asked = Self {
             etags: sole(headers, IF_MATCH, |etags| Some(etags.into()))?,
             excluded_etags: sole(headers, IF_NONE_MATCH, |etags| {
                 (etags == "*" || etags.split(',').all(could_be_an_etag)).then(|| etags.into())
             })?,
             size_bytes: sole(headers, X_AMZ_IF_MATCH_SIZE, |size| size.parse().ok())?,
             modified: sole(headers, X_AMZ_IF_MATCH_LAST_MODIFIED_TIME, text::date)?,
-        })
+        };
+        asked.allowed_by(permit, None)
     }
 
     /// That of one key in a batch of deletes.
-    pub fn of_listed(object: &ObjectIdentifier) -> Self {
+    pub fn of_listed(object: &ObjectIdentifier, permit: &Permit) -> S3Result<Self> {
         let etags = object.e_tag.as_ref().map(|etag| match etag {
             ETag::Strong(value) => value.clone(),
             ETag::Weak(value) => format!("W/\"{value}\""),
@@ -46,6 +48,16 @@ impl Precondition {
         let modified = object.last_modified_time.clone().map(OffsetDateTime::from);
         let (size_bytes, modified) = (object.size.map(Into::into), modified.map(Into::into));
         Self { etags, excluded_etags: None, size_bytes, modified }
+            .allowed_by(permit, Some(object.key.as_str().into()))
+    }
+
+    /// Its outcome tells what the object is like, unless it asks only whether there is one.
+    fn allowed_by(self, permit: &Permit, object: Option<Address>) -> S3Result<Self> {
+        let has_etag = self.etags.iter().chain(&self.excluded_etags).any(|it| it != "*");
+        if has_etag || self.size_bytes.is_some() || self.modified.is_some() {
+            permit.require_on(object, "GetObject")?;
+        }
+        Ok(self)
     }
 
     /// `None` if nothing is demanded: such a write is a plain one, which costs less.

@@ -309,12 +309,16 @@ fn headers_of(
         Verdict::Failed => return Err(s3_error!(PreconditionFailed, "the object has changed")),
         Verdict::NotModified => return Err(with_headers(s3_error!(NotModified), headers)),
     }
-    if let Some(tags) = tags.filter(|_| !object.has_outdated_tags) {
+    if let Some(tags) =
+        tags.filter(|_| !object.has_outdated_tags && permit.may_also("GetObjectTagging"))
+    {
         headers.insert(X_AMZ_TAGGING_COUNT, tags.count().into());
     }
     let lock = object.info.lock();
     if lock != ObjectLock::default() && permit.is_granted(permit.bucket(), Right::Read) {
-        object_lock::add_to(&mut headers, lock);
+        let retention = lock.retention.filter(|_| permit.may_also("GetObjectRetention"));
+        let legal_hold = lock.legal_hold.filter(|_| permit.may_also("GetObjectLegalHold"));
+        object_lock::add_to(&mut headers, ObjectLock { retention, legal_hold });
     }
     let span = to_read(range).clip(size_bytes);
     headers.insert(header::CONTENT_LENGTH, (span.end - span.start).into());

@@ -204,18 +204,14 @@ impl Payload {
         Ok(Arc::new(self.memory).attach(whole.into()))
     }
 
-    /// All of a body whose length was not declared, unchecked. Its verifier's is the most allowed.
-    pub async fn collect_undeclared(mut self) -> S3Result<Bytes> {
+    /// All of a body whose length need not be declared, unchecked. Its verifier's is the most allowed.
+    pub async fn collect_undeclared(mut self, too_long: fn(u64) -> S3Error) -> S3Result<Bytes> {
         self.most_held_bytes = self.size_bytes;
         let mut whole = Vec::new();
         while !self.is_read {
             let batch = self.gather().await?;
             if self.copied_bytes > self.size_bytes {
-                let mib = self.size_bytes >> 20;
-                return Err(s3_error!(
-                    MissingContentLength,
-                    "a body over {mib} MiB needs a Content-Length"
-                ));
+                return Err(too_long(self.size_bytes));
             }
             whole.extend_from_slice(&batch);
         }
