@@ -45,3 +45,18 @@ In the other, A's put came first. B, C and the registry then went back to 10 wit
 A and C have the same bytes in both, but for the clocks, as only a digest of epoch 50 would differ, and nothing else remembers the lost history. An error in both would be an error in an ordinary upgrade, which had such writes on every disk above,
 and whenever one leaf rots on one disk. A restore without memory leaps over epoch 50, and is caught if the clocks are right.
 The test is `known_issue_a_disk_with_no_timeline_undoes_a_put_if_the_registry_went_back_with_its_memory`. It stages the notes of 0.1.0; the case of rot has no test.
+
+### The proof, for the run of that test
+
+There B is alive, so the two runs above do not cover it. Let A hold put *x* of epoch 50, and B and C hold put *y* of epoch 20. A has crashed, and the map is at 100.
+
+| Run | What happened | The right answer |
+|---|---|---|
+| 1 | *x* was acknowledged. B, C and the registry went back to 10, and then took *y*. | *y*, or an error |
+| 2 | *y* and then *x* were acknowledged. B, C and the registry went back to 30. | *x*, or an error |
+| 3 | Nothing was restored. *y* was acknowledged, and *x* had reached only A when that lost power. | *x* or *y*, and no error |
+
+Choose the same changes of the map in all three, and let A's last report be from epoch 10. A's last digest is of epoch 10 too, so once its log has been reclaimed, only clocks could tell the runs apart.
+Runs 1 and 2 leave only an error. In run 3, P1 and P6 forbid it: one node lost power, and was then upgraded. So no answer is right in all three, and Cairn keeps the promises of the run with no restore.
+
+An error for disks whose clean stop is not in the map was weighed, and not built. It would close every disk of 0.1.0 that was killed before its upgrade. Nobody else has checked this proof.

@@ -65,5 +65,5 @@ A tester broke that in two ways, on real nodes. In each, an ordinary outage long
   and its object deleted, with the tombstones dropped. Members and backup hold the same bytes in both, and a second completion would bring a deleted object back. A disputed upload can only be aborted, so that would save nothing.
 - An acceptance that a release before format 9 made is not on record.
 - **Fixed later.** A member that was away at an acceptance, and had yet to open under a release that keeps the note, was taken to have been heard, and dropped what only it had. Taking it for away had been tried and taken back, as it may bring deleted objects back as disputed in an upgraded cluster that has had an acceptance. The two runs look alike, so both now give that error: `a_member_that_missed_an_acceptance_under_an_earlier_release_keeps_the_last_copy` and `a_disk_that_took_part_in_an_acceptance_under_an_earlier_release_disputes_a_deleted_value`.
-- By reading, and one attempt did not show it: an image that such an earlier release made after an acceptance
-  counts as from before it, if the disk had neither raised its stamp nor vowed since. Its deleted objects are then disputed.
+- An image that such an earlier release made after an acceptance
+  counts as from before it, if the disk had neither raised its stamp nor vowed since. Its deleted objects are then disputed. `known_issue_a_backup_with_no_note_since_the_acceptance_disputes_a_deleted_value` stages those notes.

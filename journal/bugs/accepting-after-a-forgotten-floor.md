@@ -107,7 +107,20 @@ Each disk would then have taken its rise for forgotten, and disputed all that it
 No command settles them all: each is read as possibly stale and put again (`a_live_object_that_such_a_disk_lacks_is_disputed_and_can_be_put_again`).
 It takes disks that a build before 0.1.0 ran last, the loss of etcd, and every `state_dir` restored.
 
+## 0.1.0 made the first opening
+
+A disk presumed only at its first opening after a build before 0.1.0, and 0.1.0 presumes nothing. But the stamp shows that the disk began its notes after the rebuild, and it still has no timeline.
+Such a disk now presumes once, in each partition that is in doubt and has not been accepted (`FloorNotes::presume_late`). If a later rise has replaced its note, it presumes the epoch before the rebuild.
+To presume at every opening was not built: any restart before the acceptance would widen the disputes.
+
+The tests are `no_deleted_value_returns_if_0_1_0_was_the_first_to_open_the_disks_after_the_rebuild` and the scene after it. They stage the notes of 0.1.0, and do not run it.
+A lost disk follows the same rule when it hands over, which has no test. A disk that an unreleased build opened after 0.1.0 has a timeline, and is not covered.
+
 ## What is left
 
-By reading, and not staged: a disk presumes only at its first opening after a build before 0.1.0. If 0.1.0 made that opening after the rebuild, it presumes nothing.
-If the survivors were accepted before it, by an earlier build or with the disk away, the value has been served since, and the disk presumes only where it has a seat or a key.
+An earlier build has accepted the survivors, and has served the value since: `known_issue_a_deleted_value_stays_if_an_earlier_release_has_accepted_it`.
+
+**No store can tell.** Take the two runs of "No disk has a note", in which a key was deleted, or was not. The disks hold the same bytes, and the earlier build accepts both in the same way. After that the cluster is whole, and serves the key.
+In the second run P1 demands that it goes on doing so, and an upgrade must open all data. An error in both would fail nearly every object from before the rebuild, in a cluster with no fault. That was tried, as the second option above.
+
+A disk that is away at the acceptance has been given up by the operator, which is the second limit of the promises.

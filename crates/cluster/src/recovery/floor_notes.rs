@@ -20,7 +20,7 @@ use futures::future::try_join_all;
 use parking_lot::RwLock;
 use tokio::sync::OnceCell;
 
-use super::Catalog;
+use super::{Catalog, DiskVow, Stamp};
 use crate::floors::{Floors, piece_of, whole_of};
 use crate::notes::{self, FloorNote, Standing};
 use crate::{Node, key};
@@ -168,6 +168,37 @@ impl FloorNotes {
         }
         let floors = presumed.iter().map(|&id| (id, rose_at)).collect();
         Ok(Floors { partition_count: map.partition_count(), floors, presumed })
+    }
+
+    /// The same for a disk that 0.1.0 was the first to open after the rebuild, and that has not opened
+    /// since. That release presumed nothing. It is too late where the survivors have been accepted.
+    pub async fn presume_late(&self, map: &Map, disk: DiskId) -> Result<Option<Floors>, Error> {
+        let rebuilt_at = map.rebuilt_at();
+        if map.doubted().next().is_none()
+            || rebuilt_at == Epoch(0)
+            || !Stamp::read(&self.store).await?.was_unnoting_in(rebuilt_at)
+            || DiskVow::end_of_timeline(&self.store).await?.is_some()
+        {
+            return Ok(None);
+        }
+        let (mut floors, latest) = (self.presume(map, disk).await?, Epoch(rebuilt_at.0 - 1));
+        // Its note of the rise was replaced if it has dropped a tombstone since.
+        if Catalog::new(self.node.clone(), self.store.clone()).noted_floor().await? > latest {
+            floors.presumed = map.doubted().collect();
+            floors.floors = map.doubted().map(|id| (id, latest)).collect();
+        }
+        let doubted = BTreeSet::from_iter(map.doubted());
+        let is_open = |id| doubted.contains(&id) && !map.precedes_accepted_doubt(id, latest);
+        Ok(Some(floors.within(map, is_open)))
+    }
+
+    /// Notes those. Where the disk has left, they take the place of that note until they are passed on.
+    pub async fn note_late_presumptions(&self, map: &Map, disk: &Disk) -> Result<(), Error> {
+        let Some(floors) = self.presume_late(map, disk.id).await? else { return Ok(()) };
+        let count = floors.partition_count;
+        let left = floors.floors.clone().into_iter().filter(|it| !disk.partitions.contains(it.0));
+        self.write(count, |table| table.risen(count, left, Standing::Presumed)).await?;
+        self.raise(floors).await
     }
 
     /// Those of `partitions` of which the disk has no key.

@@ -15,6 +15,7 @@ use cairn_store::{Header, Key, Version};
 use crate::hand_over::old_copies::{delete_without_trace, plug_in};
 use crate::operation::old_notes::old_stamp;
 use crate::protocol::answered_writes::expect_for_good;
+use crate::recovery::two_histories::put_notes_back;
 use crate::stage::*;
 
 pub async fn destroy_the_members(stage: &Stage) -> Played {
@@ -489,6 +490,30 @@ fn a_disk_that_took_part_in_an_acceptance_under_an_earlier_release_disputes_a_de
         expect_dispute(&stage, value.expect("it was put")).await?;
         stage.client(WRITER).delete(KEY).await.expect("all is well");
         expect_for_good(&stage, None).await
+    });
+}
+
+/// Such a release wrote no note at an acceptance, so the image's last is from before it.
+#[test]
+#[should_panic(expected = "all say: Err(PossiblyStale)")]
+fn known_issue_a_backup_with_no_note_since_the_acceptance_disputes_a_deleted_value() {
+    holds(async |stage| {
+        doubt_a_kept_value(&stage).await?;
+        let before = stage.map().landmark(stage.map().epoch());
+        accept(&stage).await?;
+        stage.let_reports_pass().await;
+        let quiet = stage.isolate(A);
+        sleep(ms(1000)).await;
+        put_notes_back(&stage, A, before).await;
+        stop_a_under_an_earlier_release(&stage).await;
+        let image = stage.snapshot(A);
+        drop(quiet);
+        stage.machine(A).start();
+        delete_without_trace(&stage).await?;
+        put_over(&stage, A, image).await?;
+        sleep(ms(5000)).await;
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+        Ok(())
     });
 }
 

@@ -18,7 +18,9 @@ use crate::hand_over::handing_over::{places_of, rot_for_a_while, scraps_at};
 use crate::hand_over::old_copies::delete_without_trace;
 use crate::hand_over::returning_disks::rot_metadata_at;
 use crate::operation::old_notes::old_stamp;
-use crate::recovery::two_histories::{diverged, expect_divergence, give_up_the_diverged};
+use crate::recovery::two_histories::{
+    diverged, expect_divergence, forget_timeline, give_up_the_diverged,
+};
 use crate::stage::*;
 
 const E: NodeId = NodeId(7);
@@ -387,6 +389,103 @@ fn no_deleted_value_returns_though_no_disk_has_noted_the_forgotten_floor() {
         rebuild_from(&stage, &folders).await?;
         accept(&stage).await?;
         until_served(&stage, KEPT, kept).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+/// A build before 0.1.0 deletes [`KEY`] without A, and then the registry and all folders go back. A is
+/// down, so that nobody has met its value yet.
+async fn rebuild_under_0_1_0(stage: &Stage) -> Played {
+    let folders = delete_without_a(stage).await?;
+    erase_floor_notes(stage, &[B, C, D]).await;
+    go_back(stage, State::default(), &folders);
+    stage.machines().iter().filter(|it| it.id != A).for_each(|it| it.start());
+    stage
+        .order(Operation::RebuildRegistry { without: vec!["n1".into()], with: Vec::new() })
+        .await?;
+    let serves = |&node| !stage.machine(node).replicas().is_empty();
+    until("they serve", || [B, C, D].iter().all(serves)).await?;
+    sleep(ms(5000)).await;
+    Ok(())
+}
+
+/// Leaves the notes of an opening that presumed nothing. With a `later_rise`, the disk
+/// has dropped a tombstone since.
+async fn undo_presumptions(stage: &Stage, node: NodeId, later_rise: bool) {
+    let machine = stage.machine(node);
+    let undone = machine.perform(async move |host| {
+        let store = &host.replicas()[0].store;
+        forget_notes(store).await;
+        if later_rise {
+            let rise = notes::FloorRise(host.node().map().floor_rose_at());
+            notes::write(store, &(), &rise).await.expect("it has room");
+        }
+        store.flush().await
+    });
+    assert_eq!(undone.await, Some(Ok(())));
+}
+
+#[test]
+fn no_deleted_value_returns_if_0_1_0_was_the_first_to_open_the_disks_after_the_rebuild() {
+    for later_rise in [false, true] {
+        holds(async move |stage| {
+            let kept = prepare(&stage, 1).await?;
+            rebuild_under_0_1_0(&stage).await?;
+            for node in [B, C, D] {
+                undo_presumptions(&stage, node, later_rise).await;
+                forget_timeline(&stage, node).await;
+            }
+            [A, B, C, D].into_iter().for_each(|node| stage.machine(node).start());
+            accept(&stage).await?;
+            expect_disputed(&stage, KEY).await?;
+            assert_eq!(stage.client(READER).get_salvaged(KEPT).await, Ok(Some(kept)));
+            stage.client(WRITER).delete(KEY).await.expect("all are well");
+            assert_eq!(stage.client(READER).get(KEY).await, Ok(None));
+            until_served(&stage, KEPT, put(&stage, KEPT).await?).await
+        });
+    }
+}
+
+/// Only D has yet to be upgraded, and it has handed over and noted that it has left.
+#[test]
+fn nor_if_the_only_disk_that_0_1_0_was_the_first_to_open_has_left_the_partition() {
+    holds(async |stage| {
+        prepare(&stage, 1).await?;
+        rebuild_under_0_1_0(&stage).await?;
+        for node in [B, C] {
+            undo_presumptions(&stage, node, false).await;
+            stage.machine(node).crash(Crash::Power);
+        }
+        forget_timeline(&stage, D).await;
+        [A, B, C, D].into_iter().for_each(|node| stage.machine(node).start());
+        until("it serves", || !stage.machine(D).replicas().is_empty()).await?;
+        accept(&stage).await?;
+        expect_disputed(&stage, KEY).await
+    });
+}
+
+/// The survivors are accepted with no floor presumed, as by 0.1.0, and only then are the disks upgraded.
+#[test]
+#[should_panic(expected = "the deleted value is back")]
+fn known_issue_a_deleted_value_stays_if_an_earlier_release_has_accepted_it() {
+    holds(async |stage| {
+        prepare(&stage, 1).await?;
+        rebuild_under_0_1_0(&stage).await?;
+        for node in [B, C, D] {
+            undo_presumptions(&stage, node, false).await;
+            stage.machine(node).crash(Crash::Power);
+        }
+        [A, B, C, D].into_iter().for_each(|node| stage.machine(node).start());
+        accept(&stage).await?;
+        stage.until_whole().await?;
+        for node in [B, C, D] {
+            forget_timeline(&stage, node).await;
+            stage.machine(node).start();
+        }
+        until("they serve", || {
+            [B, C, D].iter().all(|&it| !stage.machine(it).replicas().is_empty())
+        })
+        .await?;
         expect_disputed(&stage, KEY).await
     });
 }

@@ -662,7 +662,7 @@ fn power_cuts_rebuilds_and_long_absences_make_no_disk_diverge() {
 }
 
 /// Its vow is in an earlier release's form, and it has no timeline.
-async fn forget_timeline(stage: &Stage, node: NodeId) {
+pub async fn forget_timeline(stage: &Stage, node: NodeId) {
     let machine = stage.machine(node);
     let erased = machine.perform(async |host| {
         let store = &host.replicas()[0].store;
@@ -714,7 +714,7 @@ fn a_lost_history_undoes_no_put_if_its_disk_has_not_opened_since_the_upgrade() {
     });
 }
 
-async fn put_notes_back(stage: &Stage, node: NodeId, landmark: Landmark) {
+pub async fn put_notes_back(stage: &Stage, node: NodeId, landmark: Landmark) {
     let machine = stage.machine(node);
     let put_back = machine.perform(async move |host| {
         let store = &host.replicas()[0].store;
