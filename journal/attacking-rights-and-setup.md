@@ -24,7 +24,7 @@ An independent check of [prefixes and temporary credentials](narrower-rights.md)
 | `/v1/safe-to-stop` gave 503 for a wrong or missing node. | 400. |
 | The console could make no bucket, as `create-bucket` demanded a grouping depth. | It has a default. |
 
-The worst batch found now takes 0.3 s, about what 1,000 real deletes take, but in one piece. A matcher that takes linear time would end that, but `?` makes one more than a few lines.
+The worst batch found now takes 0.3 s, about what 1,000 real deletes take, but in one piece. A matcher that takes linear time would end that, but `?` makes one more than a few lines. [It is now cut into slices](a-batch-shares-its-thread.md).
 
 ## Left as it is
 

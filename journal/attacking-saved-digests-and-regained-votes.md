@@ -37,7 +37,7 @@ The scenes on digests and votes fail on all 24 seeds if replay forgets a replace
 Each checkpoint frees the last one's, which a test now holds over 100 openings, against a disk with no summaries.
 Its first draft showed 66 extents more in use, which looked like the leak. Crashes had cut every compaction short, each tiny run kept an extent, and the draft counted before the last compaction had freed them.
 
-**What is left.** A digest that a fault in memory has spoilt now outlasts restarts, until the next split. It costs listings in each round, and nothing reports it.
+**What is left.** A digest that a fault in memory has spoilt now outlasts restarts, until the next split. It costs listings in each round, and nothing reports it. [A scrub now corrects it](recounting-digests.md).
 
 ## Changed tests and oracles
 

@@ -161,6 +161,10 @@ pub trait Observer: Send {
     /// Takes over what an earlier observer has saved, before any other call. If it cannot use that it
     /// changes nothing and gives false, and is then shown the whole index.
     fn restore(&mut self, saved: &[u8]) -> bool;
+
+    /// Ends a [recount](crate::Handle::recount). It has now been shown the same index as the store's
+    /// own observer.
+    fn end_recount(&mut self) {}
 }
 
 /// Names a disk for as long as it is not formatted again.

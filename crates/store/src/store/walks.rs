@@ -34,6 +34,8 @@ pub enum Job {
     Warm,
     /// Shows an observer what is there. It is also told of changes behind the walk.
     Observe(Box<dyn Observer>, Reply<()>),
+    /// The same, for one that only checks the store's observer.
+    Recount(Box<dyn Observer>, Reply<()>),
     /// Recounts everything, likewise.
     Audit(Audit),
     /// Finds the pieces of the extents that were split, likewise.
@@ -132,7 +134,9 @@ impl Walks {
         }
         for walk in self.walks.values_mut().filter(|walk| key < &walk.from[..]) {
             match &mut walk.job {
-                Job::Observe(observer, _) => change.tell(&mut **observer),
+                Job::Observe(observer, _) | Job::Recount(observer, _) => {
+                    change.tell(&mut **observer)
+                }
                 Job::Audit(audit) => audit.count(key, old, new, geometry),
                 Job::Survey(survey) => survey.count(old, new, geometry),
                 _ => {}
@@ -153,6 +157,12 @@ impl Store {
             } else {
                 store.walks.start_in_place_of_warming(Job::Observe(observer, reply));
             }
+        })
+    }
+
+    pub fn recount(&mut self, observer: Box<dyn Observer>) -> Outcome<()> {
+        self.when_running(|store, reply| {
+            store.walks.start(Job::Recount(observer, reply));
         })
     }
 
@@ -222,10 +232,12 @@ impl Store {
         match job {
             Job::Warm if !index.cache_has_room() => Stop::End,
             Job::Warm => slice(Layers::All, &mut |_, _| {}),
-            Job::Observe(observer, _) => slice(Layers::All, &mut |key, value| {
-                let new = Entry::decode(value).map(|it| it.appearance());
-                Change { key, old: None, new }.tell(&mut **observer);
-            }),
+            Job::Observe(observer, _) | Job::Recount(observer, _) => {
+                slice(Layers::All, &mut |key, value| {
+                    let new = Entry::decode(value).map(|it| it.appearance());
+                    Change { key, old: None, new }.tell(&mut **observer);
+                })
+            }
             Job::Audit(audit) => slice(Layers::All, &mut |key, value| {
                 audit.count(key, None, Entry::decode(value).as_ref(), geometry);
             }),
@@ -265,6 +277,13 @@ impl Store {
                 // An idle disk would otherwise have to go through it all again after a crash.
                 if self.index.tally.bytes > self.config.checkpoint_bytes {
                     self.checkpoints.request();
+                }
+                self.answer(reply, Ok(()), Dependency::NONE);
+            }
+            Job::Recount(mut observer, reply) => {
+                // The walk passes over the entries of a lost leaf.
+                if self.lost_leaves() == 0 {
+                    observer.end_recount();
                 }
                 self.answer(reply, Ok(()), Dependency::NONE);
             }

@@ -6,9 +6,11 @@
 //! is not enough is the peer's whole index listed.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 
-use cairn_map::{Epoch, PartitionId};
+use cairn_map::{Epoch, Map, PartitionId};
 use cairn_store::{Key, Stat};
+use futures::future::{Either, select};
 use parking_lot::Mutex;
 
 use super::digests::Surplus;
@@ -216,8 +218,16 @@ impl Pull<'_> {
         self.map.partition(id).map(|partition| partition.horizon).unwrap_or_default()
     }
 
+    /// A source that has opened again cannot count in this round, and its last process never answers.
     async fn ask(&self, question: Question) -> Option<Answer> {
-        self.host.ask(self.map.seated(self.source).node, question).await
+        let source = self.map.seated(self.source);
+        let has_reopened =
+            |map: &Map| map.disk(source.id).is_some_and(|it| it.opened_at > source.opened_at);
+        let reopening = self.host.follower().until(has_reopened);
+        match select(pin!(self.host.ask(source.node, question)), pin!(reopening)).await {
+            Either::Left((answer, _)) => answer,
+            Either::Right(_) => None,
+        }
     }
 }
 

@@ -69,6 +69,7 @@ impl Host {
                     store.rewind_scrub();
                 }
             }
+            self.recount_digests(disk).await.unwrap_or_else(|error| job.fail(error));
             self.gather_partial_writes(&job, disk, |_| true).await;
             job.advance(1);
             wait = self.sleep(due - runtime.now()).boxed();

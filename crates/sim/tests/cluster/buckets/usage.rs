@@ -3,13 +3,14 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use cairn_cluster::key::Parsed;
+use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Operation, Usage};
 use cairn_map::{BucketId, Setting};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{fail, sleep};
 use cairn_sim::cluster::machinery::trace;
 use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
+use cairn_store::{Appearance, Observer};
 use futures::future::join;
 
 use crate::stage::{A, B, C, Played, campaign};
@@ -149,4 +150,55 @@ fn counts_are_exact_and_a_quota_holds_through_crashes_a_move_and_a_split() {
         println!("{} {event}", counters.get(event));
         assert!(counters.get(event) > 0, "no {event}");
     }
+}
+
+/// Has checkpoints keep these bytes in place of the disk's digests.
+struct Spoilt(Vec<u8>);
+
+impl Observer for Spoilt {
+    fn changed(&mut self, _: &[u8], _: Option<Appearance>, _: Option<Appearance>) {}
+
+    fn save(&self) -> Option<Vec<u8>> {
+        Some(self.0.clone())
+    }
+
+    fn restore(&mut self, _: &[u8]) -> bool {
+        false
+    }
+}
+
+#[test]
+fn a_scrub_corrects_saved_digests_and_counts_that_are_wrong_and_no_others() {
+    let scene = async |world: Rc<World>| {
+        for nth in 0..HELD.objects {
+            world.client(B).put(&nth.to_string(), 300).await.expect("all is well");
+        }
+        order(&world, Operation::Scrub).await?;
+        sleep(ms(3000)).await;
+        assert_eq!(trace::counted("digests-corrected"), 0);
+        for machine in world.machines() {
+            // The format, the partitioner, no partition and no damaged key.
+            let empty = ([2, Kind::ALL.len() as u8], world.map().partitioner(), [0_u8; 2]);
+            let spoilt = Spoilt(postcard::to_extend(&empty, Vec::new()).expect("it is plain data"));
+            let saved = machine.perform(async |host| {
+                let store = &host.replicas()[0].store;
+                store.observe(Box::new(spoilt)).await?;
+                store.checkpoint().await
+            });
+            assert_eq!(saved.await, Some(Ok(())));
+            machine.crash(Crash::Power);
+        }
+        world.machines().iter().for_each(|it| it.start());
+        sleep(ms(3000)).await;
+        world.until_whole().await?;
+        let machine = world.machine(B);
+        let usage = machine.perform(async |host| host.usage().await).await.flatten();
+        assert_ne!(usage.expect("all is well").buckets.get(&bucket(&world)), Some(&HELD));
+
+        order(&world, Operation::Scrub).await?;
+        sleep(ms(3000)).await;
+        until_exact(&world).await
+    };
+    let summary = campaign(24).run(|run| script(run, layout, scene).map(|passed| passed.counters));
+    summary.expect_no_violation();
 }
