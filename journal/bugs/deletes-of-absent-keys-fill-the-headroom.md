@@ -41,4 +41,5 @@ Under `--never-restored` it now [gets its vote back and stays behind](../a-vote-
 
 Deletes are promised to go on when disks are full. Those that take more room than they free do not, as said above: `known_issue_conditional_deletes_of_tiny_objects_are_refused_on_full_disks`.
 Each leaves one more entry until the next seal, which is the tombstone of an absent key or of a claim. A full disk has room for only so many, and no seal ends while a member is away.
+They were at first refused whoever had used the headroom, and [now have a share of their own](../room-at-85-percent.md#deletes-that-got-507).
 Without the limit this bug is back, which is worse. A claim that lay in its object's own entry would cure it for conditional deletes. That changes the index's format, and was not tried.

@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Geometry;
+use crate::chunk::Chunk;
 use crate::pieces::Pieces;
 use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
+use crate::sharing::Sharing;
 
 /// Where an extent is in its life: from `Free` to one of the next four, and round again.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -43,6 +46,8 @@ pub struct Extent {
     pub usage: Usage,
     /// Of the chunks that uploads and readers keep alive without the index.
     pub held_bytes: u64,
+    /// How much of those two is known to be counted more than once.
+    shared_bytes: u64,
     /// Scans that are at work in it.
     pub pins: u32,
     /// The checkpoint that takes it out of what recovery replays, or the writes of its pieces.
@@ -54,7 +59,7 @@ pub struct Extent {
 impl Extent {
     /// What garbage collection would have to move.
     pub fn needed_bytes(&self) -> u64 {
-        self.usage.live_bytes.saturating_add(self.held_bytes)
+        self.usage.live_bytes.saturating_add(self.held_bytes).saturating_sub(self.shared_bytes)
     }
 }
 
@@ -71,6 +76,8 @@ pub struct Extents {
     pub clock: u64,
     pub live_bytes: u64,
     pub held_bytes: u64,
+    shared_bytes: u64,
+    pub sharing: Sharing,
     /// All that has ever been released, so that it can be told whether anything has changed.
     pub released_bytes: u64,
     pub resetting: u32,
@@ -98,6 +105,8 @@ impl Extents {
             clock: usages.iter().map(|usage| usage.born).max().unwrap_or(0),
             live_bytes: usages.iter().fold(0, |sum, usage| sum.saturating_add(usage.live_bytes)),
             held_bytes: 0,
+            shared_bytes: 0,
+            sharing: Sharing::default(),
             released_bytes: 0,
             resetting: 0,
             padded: BTreeSet::new(),
@@ -222,6 +231,30 @@ impl Extents {
         self.held_bytes -= bytes;
         self.released_bytes += bytes;
         self.suspect(id);
+    }
+
+    /// What all chunks take that anybody points at.
+    pub fn needed_bytes(&self) -> u64 {
+        (self.live_bytes + self.held_bytes).saturating_sub(self.shared_bytes)
+    }
+
+    /// Notes that one more entry or hold points at `chunk`.
+    pub fn add_owner(&mut self, chunk: &Chunk, geometry: &Geometry) {
+        self.refer(chunk.place);
+        if self.sharing.add_owner(chunk) {
+            let bytes = u64::from(chunk.footprint(geometry));
+            self.get_mut(chunk.place.extent).shared_bytes += bytes;
+            self.shared_bytes += bytes;
+        }
+    }
+
+    pub fn remove_owner(&mut self, chunk: &Chunk, geometry: &Geometry) {
+        self.release(chunk.place);
+        if self.sharing.remove_owner(chunk) {
+            let bytes = u64::from(chunk.footprint(geometry));
+            self.get_mut(chunk.place.extent).shared_bytes -= bytes;
+            self.shared_bytes -= bytes;
+        }
     }
 
     pub fn pin(&mut self, id: ExtentId) {

@@ -6,6 +6,9 @@
 //! room. Members say in their answers to commits when they are nearly full, and until one has,
 //! nobody is asked.
 //!
+//! An outage must not fail puts that were taken before it. So while a nearly full member is away,
+//! it is enough that the others are not, if it still took puts or its seat could go to another node.
+//!
 //! A delete that frees no room is a put in this respect: its tombstone, or that of its claim, is one
 //! more entry on every member until the next seal.
 
@@ -168,6 +171,10 @@ impl Coordinator {
                 answers
             }
         };
+        let is_enough = |answers: &[_]| {
+            is_enough(answers)
+                || (lacks_only_an_absentee(answers) && self.may_outgrow_absentee(route))
+        };
         let mut answers = ask_all(false).await;
         // A breaker says whom not to wait for, and is no reason to refuse. So only a put that hangs on
         // a missing answer waits for a member that may be dead.
@@ -181,6 +188,18 @@ impl Coordinator {
         let mut verdict = Verdict::default();
         answers.into_iter().filter_map(Result::err).for_each(|refusal| verdict.note(refusal));
         Err(verdict.refusal().into())
+    }
+
+    fn may_outgrow_absentee(&self, route: &Route) -> bool {
+        !members(route).any(|seat| self.node.health.has_refused(route.disks[seat].disk))
+            || self.has_spare_node(route)
+    }
+
+    /// Whether a node outside the partition has a disk that may be given a seat.
+    fn has_spare_node(&self, route: &Route) -> bool {
+        let map = self.node.peek_map();
+        let seated = Vec::from_iter(members(route).map(|seat| route.disks[seat].node));
+        map.disks().any(|disk| disk.is_in_service() && !seated.contains(&disk.node))
     }
 
     /// A member that does not answer is taken to be as it last was.
@@ -214,7 +233,11 @@ impl Coordinator {
                 self.node.health.set_nearly_full(disk, room == Room::NearlyFull);
                 Ok(room)
             }
-            Some(Err(refusal @ (Refusal::Full | Refusal::TooLarge))) => Err(refusal),
+            Some(Err(Refusal::Full)) => {
+                self.node.health.note_refusal(disk);
+                Err(Refusal::Full)
+            }
+            Some(Err(Refusal::TooLarge)) => Err(Refusal::TooLarge),
             _ if self.node.health.is_nearly_full(disk) => Err(Refusal::Unreachable),
             _ => Ok(Room::Ample),
         }
@@ -231,4 +254,10 @@ fn is_enough(answers: &[Result<Room, Refusal>]) -> bool {
     let ample = answers.iter().filter(|&&room| room == Ok(Room::Ample)).count();
     let fits = answers.iter().all(Result::is_ok) || ample > REPLICAS / 2;
     answers.contains(&Ok(Room::Needless)) || fits
+}
+
+/// Whether one member is silent, and the others are not nearly full.
+fn lacks_only_an_absentee(answers: &[Result<Room, Refusal>]) -> bool {
+    let roomy = answers.iter().filter(|it| matches!(it, Ok(Room::Ample | Room::Scarce)));
+    roomy.count() > REPLICAS / 2 && answers.contains(&Err(Refusal::Unreachable))
 }

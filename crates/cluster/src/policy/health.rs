@@ -42,8 +42,10 @@ struct Tracker {
     latency: LatencyEstimator,
     /// Counted only up to [`LATENCY_SAMPLES`].
     answers: AtomicU32,
-    /// These two are kept only for writes.
+    /// These three are kept only for writes.
     nearly_full: AtomicBool,
+    /// It has said that it has no room, and has not had much since.
+    has_refused: AtomicBool,
     busy_until_us: AtomicU64,
 }
 
@@ -124,7 +126,17 @@ impl DiskHealth {
     }
 
     pub fn set_nearly_full(&self, disk: DiskId, nearly_full: bool) {
-        self.tracker(disk, Cost::Stream).nearly_full.store(nearly_full, Relaxed);
+        let tracker = self.tracker(disk, Cost::Stream);
+        tracker.nearly_full.store(nearly_full, Relaxed);
+        tracker.has_refused.fetch_and(nearly_full, Relaxed);
+    }
+
+    pub fn has_refused(&self, disk: DiskId) -> bool {
+        self.tracker(disk, Cost::Stream).has_refused.load(Relaxed)
+    }
+
+    pub fn note_refusal(&self, disk: DiskId) {
+        self.tracker(disk, Cost::Stream).has_refused.store(true, Relaxed);
     }
 
     /// Whether the queue of `disk` has just turned a call away.

@@ -3,12 +3,15 @@
 //! A disk must be able to copy what it has missed: a get may have to write a value back to it, and
 //! after a crash it has no vote until it has caught up. So puts stop short of its capacity, and
 //! leave *headroom*. Clients' deletes that free nothing may use less than half of that, rounds half,
-//! and read repairs and the deletes that make room all of it.
+//! and read repairs and the deletes that make room all of it. If rounds came first, deletes that free
+//! nothing still get an eighth.
 //!
 //! Slow clients hold room too: a get that of an object which has been replaced, and an upload what
 //! it has sent. Once their leases are idle, they keep it only while nobody else needs it.
 
-use cairn_store::Key;
+use std::sync::atomic::Ordering::Relaxed;
+
+use cairn_store::{Key, entry_bytes};
 
 use super::{Handler, Replica};
 use crate::Config;
@@ -19,6 +22,8 @@ const HEADROOM_SHARE: u64 = 50;
 const HEADROOM_WINDOWS: u64 = 4;
 /// Room is ample while more than one part in so many is free.
 const AMPLE_SHARE: u64 = 8;
+/// No entry that frees nothing is let in once so many eighths of the headroom are used.
+const MOST_EIGHTHS_FOR_ENTRIES: u64 = 6;
 
 impl Replica {
     pub(crate) fn headroom_bytes(&self, config: &Config) -> u64 {
@@ -92,7 +97,7 @@ impl Handler<'_> {
     /// Only advice to a coordinator. The commit of a tombstone is taken regardless, since the key may
     /// have an object that this disk has missed.
     pub(super) async fn room_for_entry(&self, key: Key, purpose: EntryFor) -> Response {
-        let held = self.replica.store.stat(key).await?;
+        let held = self.replica.store.stat(key.clone()).await?;
         let eighth_bytes = self.replica.headroom_bytes(&self.node.config) / 8;
         let has_used = |eighths| self.replica.shortfall(0) > eighths * eighth_bytes;
         let allowed_eighths = match purpose {
@@ -102,10 +107,20 @@ impl Handler<'_> {
         if held.is_none() && has_used(allowed_eighths) {
             self.replica.make_room(0);
         }
+        let added_bytes = &self.replica.entry_bytes_in_headroom;
+        if !has_used(0) {
+            added_bytes.store(0, Relaxed);
+        }
+        let is_spent =
+            added_bytes.load(Relaxed) > eighth_bytes || has_used(MOST_EIGHTHS_FOR_ENTRIES);
         match held {
             Some(held) if held.object.is_some() => Ok(Reply::Room(Room::Needless)),
-            None if has_used(allowed_eighths) => Err(Refusal::Full),
-            _ => Ok(Reply::Room(self.room())),
+            Some(_) => Ok(Reply::Room(self.room())),
+            None if has_used(allowed_eighths) && is_spent => Err(Refusal::Full),
+            None => {
+                added_bytes.fetch_add(entry_bytes(&key), Relaxed);
+                Ok(Reply::Room(self.room()))
+            }
         }
     }
 

@@ -92,6 +92,22 @@ async fn deletes_of_absent_keys_stop_short_of_rounds_and_of_all_that_is_real() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn deletes_that_free_nothing_have_their_share_though_rounds_have_used_theirs() {
+    let stage = Stage::new().await;
+    let Stage { client, bucket, .. } = &stage;
+    stage.fill_to(&MEMBERS, stage.headroom_bytes() * 3 / 2).await;
+    let upload = stage.upload_of("aborted", None).await;
+    stage.fill_to(&MEMBERS, stage.headroom_bytes() / 2).await;
+    client.abort_upload(bucket, "aborted", upload).await.unwrap();
+    client.delete(bucket, "absent").await.unwrap();
+    for name in (0..200).map(long_name) {
+        client.delete(bucket, &name).await.ok();
+    }
+    assert_eq!(client.delete(bucket, "one more").await.map(drop), Err(Error::Full));
+    assert!(stage.store(1).free_bytes() > stage.headroom_bytes() / 4);
+}
+
+#[tokio::test(start_paused = true)]
 async fn conditional_deletes_that_free_less_than_their_claims_take_stop_short_of_rounds() {
     let stage = Stage::new().await;
     for number in 0..200 {

@@ -749,9 +749,7 @@ async fn the_abort_of_an_earlier_releases_disputed_upload_vetoes_its_commit_but_
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the object's room is counted more than once")]
-async fn known_issue_an_object_is_counted_thrice_if_its_coordinator_goes_just_after_completing_it()
-{
+async fn an_object_is_counted_once_though_its_coordinator_goes_just_after_completing_it() {
     const SIZE: usize = 16 * WINDOW;
     let times_counted = async |coordinator_goes| {
         let stage = Stage::new().await;

@@ -385,7 +385,7 @@ impl<'a> Planner<'a> {
     fn may_join(&self, disk: DiskIndex, reason: Reason) -> bool {
         // Or balancing would bring back the seats that a disk gave up as it filled.
         let percent =
-            if reason > Reason::Spread { PLANNED_FILL_PERCENT } else { REBUILD_FILL_PERCENT };
+            if reason > Reason::Filling { PLANNED_FILL_PERCENT } else { REBUILD_FILL_PERCENT };
         self.joins[disk] < self.joins_per_disk && self.has_room_within(disk, percent)
     }
 

@@ -105,3 +105,14 @@ fn a_partition_that_nearly_fills_a_disk_by_itself_is_not_passed_round() {
     println!("{moves} moves");
     assert!(moves <= sizes.len() * REPLICAS, "{moves}");
 }
+
+#[test]
+fn a_nearly_full_disk_is_relieved_though_no_other_is_within_the_planned_fill() {
+    let mut cluster = Cluster::even(12, 1, 1);
+    let count = u64::from(cluster.map.partition_count());
+    let size_bytes = |id| 16 * TB / 100 * (91 * 4 + 6 * count * u64::from(id == 0)) / count;
+    let sizes = Vec::from_iter((0..count).map(size_bytes));
+    assert_eq!(cluster.fullest_percent(&sizes), 97);
+    cluster.settle_with(&sizes);
+    assert!(cluster.fullest_percent(&sizes) <= 95);
+}

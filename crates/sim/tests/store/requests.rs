@@ -101,6 +101,33 @@ fn a_linked_object_copies_nothing_and_outlives_its_parts() {
 }
 
 #[test]
+fn linked_chunks_take_their_room_once_wherever_they_are_moved() {
+    let disk = Fixture::new(64);
+    let times_counted = || disk.store.stats().used_bytes / 10_000;
+    disk.put("part", 1, &body(0, 10_000)).unwrap();
+    for name in ["claim", "whole"] {
+        disk.wait(disk.store.link(header(name, 1), vec![(key("part"), version(1))])).unwrap();
+    }
+    let reader = disk.wait(disk.store.open(key("claim"))).unwrap().unwrap();
+    disk.delete("claim", 2).unwrap();
+    assert_eq!(times_counted(), 1);
+
+    disk.put("garbage", 1, &body(1, 100_000)).unwrap();
+    disk.delete("garbage", 2).unwrap();
+    for _ in 0..10 {
+        disk.wait(disk.store.checkpoint()).unwrap();
+        disk.store.reclaim();
+        disk.tick();
+    }
+    assert_eq!((disk.store.stats().moved_bytes / 10_000, times_counted()), (1, 1));
+    disk.delete("part", 2).unwrap();
+    disk.delete("whole", 2).unwrap();
+    assert_eq!(times_counted(), 1);
+    drop(reader);
+    assert_eq!(times_counted(), 0);
+}
+
+#[test]
 fn a_stalled_reader_and_a_stalled_upload_keep_their_bytes_and_hold_up_nothing() {
     let disk = Fixture::new(48);
     let (read, uploaded) = (body(0, 50_000), body(1, 50_000));

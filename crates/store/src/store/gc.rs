@@ -214,6 +214,9 @@ impl Store {
                 self.medium.extents.close(before.extent, Dependency::NONE);
             }
         }
+        for (chunk, copy, _) in &moved.chunks {
+            self.medium.extents.sharing.begin_move(chunk, *copy);
+        }
         if self.medium.extents.held_bytes > 0 {
             self.holds.relocate(|chunk| moved.moved(chunk), &mut self.medium);
         }
@@ -230,6 +233,9 @@ impl Store {
                     return false;
                 }
             }
+        }
+        for (_, copy, _) in &moved.chunks {
+            self.medium.extents.sharing.forget_unless_shared(copy);
         }
         true
     }

@@ -227,12 +227,12 @@ impl Holds {
 }
 
 fn hold(chunk: &Chunk, medium: &mut Medium) {
-    medium.extents.refer(chunk.place);
+    medium.extents.add_owner(chunk, &medium.geometry);
     medium.extents.hold(chunk.place.extent, chunk.footprint(&medium.geometry).into());
 }
 
 fn unhold(chunk: &Chunk, medium: &mut Medium) {
-    medium.extents.release(chunk.place);
+    medium.extents.remove_owner(chunk, &medium.geometry);
     medium.extents.unhold(chunk.place.extent, chunk.footprint(&medium.geometry).into());
 }
 

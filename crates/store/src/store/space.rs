@@ -67,7 +67,7 @@ impl Store {
     }
 
     pub fn used_bytes(&self) -> u64 {
-        let chunks = self.medium.extents.live_bytes + self.medium.extents.held_bytes;
+        let chunks = self.medium.extents.needed_bytes();
         chunks + self.holds.reserved_bytes + INDEX_WEIGHT * self.index.tally.bytes
     }
 

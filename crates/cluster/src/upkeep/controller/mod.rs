@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
 use std::pin::pin;
 
-use cairn_map::placement::{Obstacles, Reason};
+use cairn_map::placement::{Obstacles, RELIEF_FILL_PERCENT, Reason};
 use cairn_map::{
     Change, Disk, DiskId, Epoch, Map, PartitionId, Presence, Shortfall, placement, registry,
 };
@@ -319,6 +319,11 @@ fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
         (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);
         disk.behind.is_empty().hash(&mut hasher);
+        obstacles
+            .fill_percent
+            .get(&disk.id)
+            .filter(|&&it| it > RELIEF_FILL_PERCENT)
+            .hash(&mut hasher);
     }
     hasher.finish()
 }

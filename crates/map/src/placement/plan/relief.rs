@@ -8,6 +8,9 @@ use crate::PartitionId;
 use crate::placement::fleet::DiskIndex;
 use crate::placement::room::{PLANNED_FILL_PERCENT, REBUILD_FILL_PERCENT, RELIEF_FILL_PERCENT};
 
+/// A disk that takes a seat beyond the planned fill stays so far below the one that gives it.
+const RELIEF_GAP_PERCENT: u64 = 3;
+
 impl Planner<'_> {
     /// Takes a seat from each disk that has no room for what it has missed. One at a time, as that
     /// may be room enough for all the rest.
@@ -68,7 +71,12 @@ impl Planner<'_> {
         }
         takers.iter_mut().for_each(|all| all.sort_by_key(|&it| Reverse(self.layout.claim(it))));
         for (percent, from) in by_fill.into_iter().take_while(|it| it.0 > RELIEF_FILL_PERCENT) {
-            if let Some((id, to)) = self.early_relief(from, percent, &takers) {
+            let within = |limit_percent| self.early_relief(from, percent, limit_percent, &takers);
+            let beyond_plan = || {
+                let limit_percent = (percent - RELIEF_GAP_PERCENT).min(REBUILD_FILL_PERCENT);
+                (limit_percent > PLANNED_FILL_PERCENT).then(|| within(limit_percent))?
+            };
+            if let Some((id, to)) = within(PLANNED_FILL_PERCENT).or_else(beyond_plan) {
                 takers[self.layout.domain(to)].retain(|&it| it != to);
                 self.hand_over(id, from, to, Reason::Filling);
             }
@@ -79,6 +87,7 @@ impl Planner<'_> {
         &self,
         from: DiskIndex,
         fill_percent: u64,
+        limit_percent: u64,
         takers: &[Vec<DiskIndex>],
     ) -> Option<(PartitionId, DiskIndex)> {
         let disk = self.layout.fleet.disks[from];
@@ -90,7 +99,7 @@ impl Planner<'_> {
         // Going by this disk's own partitions, so that a huge one is not passed round for ever.
         let used_bytes = disk.capacity_bytes / 100 * fill_percent;
         let seat_bytes = used_bytes.checked_div(disk.partitions.len() as u64)?;
-        let room_bytes = |to| self.room_bytes(to, PLANNED_FILL_PERCENT);
+        let room_bytes = |to| self.room_bytes(to, limit_percent);
         let strongest =
             |all: &Vec<_>| all.iter().copied().rfind(|&to| seat_bytes <= room_bytes(to));
         let mut takers = Vec::from_iter(takers.iter().filter_map(strongest));

@@ -592,18 +592,41 @@ fn known_issue_a_full_disk_gets_no_vote_back_after_many_deletes_of_absent_keys()
     a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150, false);
 }
 
+async fn leave_percent_free(stage: &Stage, percents: impl IntoIterator<Item = u64>) {
+    let capacity_bytes = stage.machine(A).replicas()[0].store.stats().capacity_bytes;
+    for (node, free_percent) in [A, B, C].into_iter().zip(percents) {
+        fill(stage, node, capacity_bytes * free_percent / 100).await;
+    }
+}
+
 #[test]
-#[should_panic(expected = "all say: only one node is away, and a put gives Some(Unavailable)")]
-fn known_issue_puts_fail_while_a_nearly_full_disk_is_away_and_the_others_are_well_filled() {
+fn puts_go_on_while_a_nearly_full_disk_is_away_and_the_others_are_well_filled() {
     holds(async |stage| {
-        let capacity_bytes = stage.machine(A).replicas()[0].store.stats().capacity_bytes;
-        for (node, free_percent) in [(A, 10), (B, 10), (C, 3)] {
-            fill(&stage, node, capacity_bytes * free_percent / 100).await;
-        }
+        leave_percent_free(&stage, [10, 10, 3]).await;
         stage.client(WRITER).put("before", 100).await.expect("all have room");
         stage.machine(C).crash(Crash::Power);
         let error = stage.client(WRITER).put("after", 100).await.err();
         assert!(error.is_none(), "only one node is away, and a put gives {error:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn with_a_fourth_node_puts_go_on_while_a_full_disk_is_away_until_another_is_nearly_full() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        let rounds = stage.hold_rounds(D);
+        leave_percent_free(&stage, [6, 6, 1]).await;
+        stage.client(WRITER).put("unasked", 100).await.ok();
+        assert_eq!(stage.client(WRITER).put("before", 100).await, Err(Error::Full));
+        stage.machine(C).crash(Crash::Power);
+        stage.client(WRITER).put("after", 100).await.expect("A and B have room");
+        leave_percent_free(&stage, [6, 3]).await;
+        stage.client(WRITER).put("too much", 100).await.expect_err("only A has room to spare");
+        stage.machine(C).start();
+        until("C is back", || !stage.machine(C).replicas().is_empty()).await?;
+        unfill(&stage, C).await;
+        drop(rounds);
         Ok(())
     });
 }
