@@ -148,7 +148,6 @@ impl Walks {
 impl Store {
     pub fn observe(&mut self, mut observer: Box<dyn Observer>) -> Outcome<()> {
         self.when_running(|store, reply| {
-            store.walks.observer = None;
             store.walks.walks.retain(|_, walk| !matches!(walk.job, Job::Observe(..)));
             if store.walks.summary.take().and_then(|it| it.restore(&mut *observer)).is_some() {
                 store.stats.restored_observers += 1;

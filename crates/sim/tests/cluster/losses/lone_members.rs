@@ -481,3 +481,22 @@ fn a_survivor_that_crashes_long_after_the_others_were_given_up_may_have_been_res
         });
     }
 }
+
+#[test]
+fn a_split_leaves_settled_what_was_settled_and_nothing_else() {
+    holds_uncached(async |stage| {
+        let names = ["a", "b", "c", "d"];
+        for name in names {
+            stage.client(WRITER).put(name, 100).await.expect("all are well");
+        }
+        let_it_settle(&stage).await;
+        let _unanswered = stage.hold(C, [A, B], "Holds");
+        fail_a_put_on_c(&stage, "failed").await;
+        stage.order(Operation::Split).await?;
+        let _away = stage.cut(READER, [A, B]);
+        for name in names {
+            expect_served(&stage, READER, name).await?;
+        }
+        expect_errors(&stage, READER, "failed").await
+    });
+}
