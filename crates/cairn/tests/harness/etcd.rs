@@ -84,10 +84,29 @@ impl EtcdCluster {
 
     /// Starts the members that are down, and waits until all serve.
     pub fn start_all(&mut self) {
-        for (member, url) in self.endpoints().iter().enumerate() {
+        self.start_first(MEMBERS, &[]);
+    }
+
+    /// As etcd's manual says to, when most members are lost.
+    pub fn recover_onto_the_first_member(&mut self) {
+        self.kill_all();
+        self.start_first(1, &["--force-new-cluster"]);
+    }
+
+    /// Writes a key as another program would.
+    pub fn put(&self, key: &str, value: &str) {
+        eventually("a put", || {
+            let mut command = Command::new("etcdctl");
+            command.env("ETCDCTL_API", "3").arg(format!("--endpoints={}", self.endpoints()[0]));
+            succeeded(command.args(["put", key, value]).output().unwrap())
+        });
+    }
+
+    fn start_first(&mut self, count: usize, flags: &[&str]) {
+        for (member, url) in self.endpoints().iter().enumerate().take(count) {
             let mut command = Command::new("etcd");
             command.current_dir(self.folder.path()).env("GOMAXPROCS", "2");
-            command.args(self.identity(member)).args(self.flags);
+            command.args(self.identity(member)).args(self.flags).args(flags);
             command.args(["--listen-client-urls", url, "--advertise-client-urls", url]);
             command.args(["--listen-peer-urls", &self.peer_url(member)]);
             if self.tls {
@@ -97,7 +116,7 @@ impl EtcdCluster {
             let log = self.file(&format!("m{member}.log"));
             self.members[member].get_or_insert_with(|| Process::spawn(&mut command, &log));
         }
-        for url in self.endpoints() {
+        for url in self.endpoints().into_iter().take(count) {
             let config = EtcdConfig { endpoints: vec![url], ..self.config("/probe") };
             eventually("etcd to serve", || probe(&config));
         }

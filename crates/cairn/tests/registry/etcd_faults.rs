@@ -375,3 +375,28 @@ async fn calls_that_are_lost_with_the_leader_are_sent_again_after_the_election()
         etcd.signal(silent, Signal::CONT);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_controller_is_elected_though_its_key_was_copied_without_a_lease() {
+    let etcd = EtcdCluster::start();
+    let registry = client(&etcd);
+    founded(&*registry).await;
+    etcd.put("/cairn/controller", "\u{1}");
+    for node in [2, 1] {
+        let holder = patiently(async || registry.campaign(NodeId(node), DEADLINE).await).await.0;
+        assert_eq!(holder, Ok(NodeId(2)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_etcd_that_is_recovered_onto_one_member_begins_a_run_that_outlasts_its_clients() {
+    let mut etcd = EtcdCluster::start();
+    let registry = client(&etcd);
+    founded(&*registry).await;
+    let before = patiently(async || registry.check_run().await).await.0.unwrap();
+    etcd.recover_onto_the_first_member();
+    let run = patiently(async || registry.check_run().await).await.0.unwrap();
+    assert!(run.id != before.id && !run.is_vouched);
+    let starting = client(&etcd);
+    assert_eq!(patiently(async || starting.check_run().await).await.0, Ok(run));
+}

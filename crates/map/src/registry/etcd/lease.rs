@@ -24,7 +24,10 @@ impl Etcd {
     pub(super) async fn take_lease(&self, node: NodeId, term: Duration) -> Result<NodeId, Error> {
         let Self { client, layout, .. } = self;
         loop {
-            match self.holder().await? {
+            let (mut holder, revision) = self.holder().await?;
+            // A copy of etcd's keys, such as a mirror, has none of its leases. That key would never go.
+            let copied = holder.take_if(|(_, lease)| lease.id == 0).map(|it| encode(&it.0));
+            match (holder, revision) {
                 (Some((holder, _)), _) if holder != node => {
                     // Compacting is for the holder to do, and to complain of.
                     self.is_compaction_refused.store(false, Relaxed);
@@ -46,7 +49,7 @@ impl Etcd {
                     let grant = LeaseGrant { seconds: term.as_secs_f64().ceil() as i64 };
                     let lease: LeaseReply =
                         client.call("/etcdserverpb.Lease/LeaseGrant", grant).await?.reply;
-                    let vacant = Compare::is(layout.controller(), None);
+                    let vacant = Compare::is(layout.controller(), copied);
                     let take = Operation::put_leased(layout.controller(), encode(&node), lease.id);
                     match client.transact(vec![vacant], vec![take]).await {
                         // Our lease, now unused, runs out by itself.

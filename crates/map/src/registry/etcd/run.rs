@@ -42,9 +42,10 @@ struct Record {
 
 /// What the members have said of themselves.
 struct Census {
-    /// How many etcd has, or are listed if that is more.
+    /// How many etcd has, or were reached if that is more.
     members: usize,
     listed: usize,
+    reached: usize,
     /// At most one for each member.
     seen: Vec<Process>,
     failures: Vec<Failure>,
@@ -59,10 +60,9 @@ impl Census {
     /// Members that have never shown their processes may hide them by hanging up.
     fn why_unknown(&self, recorded: &Record) -> Option<String> {
         let example = &self.failures.first().filter(|_| !self.can_tell())?.why;
-        let unreached = self.failures.iter().filter(|it| !it.was_reached).count();
         let have_shown = recorded.processes.len() > recorded.members / 2;
         let would_tell = self.seen.len() + self.failures.len() > self.members / 2;
-        (unreached > self.listed / 2 || (have_shown && would_tell)).then(|| {
+        (self.reached < self.listed.div_ceil(2) || (have_shown && would_tell)).then(|| {
             format!(
                 "most of etcd's members do not answer at /metrics ({example}), so a node that starts \
                  has to wait; check the network, the nodes' certificate for etcd, and the URLs in \
@@ -214,9 +214,11 @@ impl Etcd {
         seen.retain(|process| members.iter().any(|&id| process.is_of(id)));
         seen.sort_by(|a, b| a.member.cmp(&b.member));
         seen.dedup_by(|a, b| a.member == b.member);
-        let failures = looks.iter().filter_map(|look| look.clone().err()).collect();
+        let failures = Vec::from_iter(looks.iter().filter_map(|look| look.clone().err()));
+        // A URL at which nothing listens may be that of a member which etcd no longer has.
         let listed = self.metrics.listed();
-        Census { members: members.len().max(listed), listed, seen, failures }
+        let reached = listed - failures.iter().filter(|it| !it.was_reached).count();
+        Census { members: members.len().max(reached), listed, reached, seen, failures }
     }
 
     fn successor(&self, earlier: &Record) -> Record {
