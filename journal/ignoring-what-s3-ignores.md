@@ -42,7 +42,7 @@ Commit 5b39871, unchanged, run serially against `cairn dev` with three keys: **2
 | `bucket_get_location` | It wants the region's name, and S3 names `us-east-1` by none. It passes on a cluster in another region. |
 
 Six of the 240 pass because Cairn now **follows the suite where Amazon seems to differ**: a malformed checksum gets `BadDigest` and not `InvalidRequest` (three tests), and GetObjectAttributes writes a composite checksum with its `-N`, as a head does (three).
-A script that compares the latter with Amazon's bare form must cut it off. Other tests led to things that Amazon refuses and that do no harm: `If-None-Match` with an ETag on a write, and a body of up to 16 MiB in HTTP's chunks with no length.
+A script that compares the latter with Amazon's bare form must cut it off. Other tests led to things that Amazon refuses and that do no harm: `If-None-Match` with an ETag on a write, and a body of up to 16 MiB in HTTP's chunks with no length. The second guess [was wrong](bugs/a-retried-stream-is-stored-empty.md).
 
 Wrong guesses. The first run had four failures that were not Cairn's: three from `awscrt`, which the suite does not ask for, and one from running its tests in parallel under one key.
 A suffix range of an empty object was made to answer 200, as RFC 9110 allows. An independent case demands the 416 that Cairn always gave, so that was taken back.

@@ -36,6 +36,9 @@ One run of the check's full profile on the old build did not fail, so which of t
 
 ## Rebuilds
 
+The lower limit of this section is **not in the product**, though the relief is. Commit 7bd63bcb has it. It helps only disks under 7 GB, leaves more partitions at two copies, and made
+the test of [the known issue](bugs/no-room-after-a-node-returns.md) pass while every real disk still had that issue. What follows describes that commit.
+
 Eleven such disks cannot hold the data of twelve, so the question is only where the rebuild stops. A third copy of old data was weighed against refusing new data.
 **A rebuild now leaves 256 MiB for puts, but goes at least to 92%, and at most to 95% as before.** Disks over 7 GB are not affected, nor are partitions that have a second member silent, behind or lost.
 Only the planner has this limit. A disk that stopped by itself would stay a joiner, and could then neither give nor take a seat.

@@ -320,6 +320,12 @@ pub enum Error {
     /// The text is no [`VersionId`].
     #[error("the version id is malformed; take one from a listing of versions")]
     InvalidVersionId,
+    /// A listing was to go on after a null version that has left no trace among its name's others.
+    #[error(
+        "that key has no null version any more, so nothing shows which of its versions come after it; \
+         go on from the last page's NextVersionIdMarker, or list the key again"
+    )]
+    LostMarker,
     /// A key with a zero byte can have only a null version. Nothing was written.
     #[error(
         "a key with a zero byte cannot be written while versioning is enabled; choose another, or \

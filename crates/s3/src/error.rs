@@ -33,7 +33,9 @@ pub fn from_cluster(error: Error) -> S3Error {
         }
         Error::DeleteMarker { .. } => (S3ErrorCode::NoSuchKey, None),
         Error::NoSuchVersion => (S3ErrorCode::NoSuchVersion, None),
-        Error::InvalidVersionId | Error::UnversionableKey => (S3ErrorCode::InvalidArgument, None),
+        Error::InvalidVersionId | Error::LostMarker | Error::UnversionableKey => {
+            (S3ErrorCode::InvalidArgument, None)
+        }
         Error::Locked(_) => (S3ErrorCode::AccessDenied, None),
         Error::LockNeedsVersioning => (S3ErrorCode::InvalidBucketState, None),
         Error::NoBucketLock => (S3ErrorCode::InvalidRequest, None),

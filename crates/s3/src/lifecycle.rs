@@ -10,7 +10,7 @@ use cairn_map::{
     Day, Expiration, Filter, FilterSyntax, Lifecycle, LifecycleRule, NoncurrentExpiration,
 };
 use s3s::dto::{self, ExpirationStatus};
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 
 use crate::tags::Tags;
 use crate::text;
@@ -93,6 +93,8 @@ fn rule(id: String, xml: dto::LifecycleRule) -> S3Result<LifecycleRule> {
 
 fn filter(bare: Option<String>, xml: Option<dto::LifecycleRuleFilter>) -> S3Result<Filter> {
     let (mut syntax, all) = match (bare, xml) {
+        // SDKs leave out a field that they do not know, so this may be a slip for a filter.
+        (None, None) => return Err(lacks_a_filter()),
         (prefix, None) => {
             (FilterSyntax::Bare, dto::LifecycleRuleAndOperator { prefix, ..Default::default() })
         }
@@ -128,10 +130,16 @@ fn filter(bare: Option<String>, xml: Option<dto::LifecycleRuleFilter>) -> S3Resu
     } else if prefix.as_ref().is_some_and(|it| it.len() > cairn_cluster::MAX_KEY_BYTES) {
         return Err(s3_error!(InvalidArgument, "the Prefix is longer than any key"));
     }
-    if prefix.iter().len() + tags.len() + above_bytes.iter().len() + below_bytes.iter().len() > 1 {
-        syntax = FilterSyntax::And;
+    match prefix.iter().len() + tags.len() + above_bytes.iter().len() + below_bytes.iter().len() {
+        0 if syntax == FilterSyntax::And => return Err(lacks_a_filter()),
+        0 | 1 => {}
+        _ => syntax = FilterSyntax::And,
     }
     Ok(Filter { prefix, tags, above_bytes, below_bytes, syntax })
+}
+
+fn lacks_a_filter() -> S3Error {
+    s3_error!(MalformedXML, "give a Filter with its conditions; an empty Filter means every object")
 }
 
 fn expiration(xml: dto::LifecycleExpiration) -> S3Result<Expiration> {
@@ -210,12 +218,15 @@ pub fn to_xml(rule: &LifecycleRule) -> dto::LifecycleRule {
 
 fn filter_to_xml(filter: Filter) -> (Option<String>, Option<dto::LifecycleRuleFilter>) {
     let Filter { prefix, tags, above_bytes, below_bytes, syntax } = filter;
+    let is_for_all = prefix.is_none() && tags.is_empty() && above_bytes.or(below_bytes).is_none();
     let [object_size_greater_than, object_size_less_than] =
         [above_bytes, below_bytes].map(|it| it.map(|it| it as i64));
     let mut tags =
         tags.into_iter().map(|(key, value)| dto::Tag { key: Some(key), value: Some(value) });
     let xml = match syntax {
-        FilterSyntax::Bare => return (prefix, None),
+        // Release 0.2.0 stored rules with neither, and what is read must be fit to be put back.
+        FilterSyntax::Bare => return (Some(prefix.unwrap_or_default()), None),
+        FilterSyntax::And if is_for_all => dto::LifecycleRuleFilter::default(),
         FilterSyntax::Single => {
             let (and, tag) = (None, tags.next());
             dto::LifecycleRuleFilter {

@@ -102,7 +102,7 @@ fn refused(error: Error) -> (StatusCode, String) {
         | Error::NoSuchKey
         | Error::NoSuchVersion
         | Error::DeleteMarker { .. } => StatusCode::NOT_FOUND,
-        Error::KeyTooLong | Error::InvalidVersionId => StatusCode::BAD_REQUEST,
+        Error::KeyTooLong | Error::InvalidVersionId | Error::LostMarker => StatusCode::BAD_REQUEST,
         Error::ConditionFailed { .. } => {
             return (StatusCode::PRECONDITION_FAILED, "an object of that name exists\n".into());
         }

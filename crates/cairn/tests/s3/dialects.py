@@ -181,6 +181,23 @@ class Bodies(Test):
         self.assertEqual(self.in_http_chunks(bytes(16 * MIB + 1)).send().outcome, (411, "MissingContentLength"))
         self.assert_holds("key", b"short")
 
+    def test_a_body_with_neither_length_nor_digest_may_be_the_rest_of_a_stream(self):
+        self.put("key")
+        for digest, status, held in ({}, 411, b"value"), ({"x-amz-checksum-crc64nvme": DIGITS_CRC64}, 200, DIGITS):
+            request = Signed("PUT", self.path, DIGITS, {"X-Amz-Content-SHA256": "UNSIGNED-PAYLOAD"} | digest)
+            request.headers |= {"Content-Length": None, "Transfer-Encoding": "chunked"}
+            request.body = self.in_http_chunks(DIGITS).body
+            self.assertEqual(request.send().status, status)
+            self.assert_holds("key", held)
+
+    def test_a_write_that_lacks_a_parameter_does_not_act_as_another(self):
+        self.put("key")
+        for method, meant in ("DELETE", "AbortMultipartUpload"), ("PUT", "CopyObject"), ("PUT", "UploadPart"):
+            self.assertEqual(Signed(method, f"{self.path}?x-id={meant}").send().outcome, (400, "InvalidRequest"))
+        self.assert_holds("key", b"value")
+        copy = Signed("PUT", f"/{self.bucket}/copy?x-id=PutObject", headers={"x-amz-copy-source": self.path})
+        self.assertEqual([copy.send().status, Signed("DELETE", f"{self.path}?x-id=DeleteObject").send().status], [200, 204])
+
     def test_no_other_coding_of_the_transfer_is_stored_as_the_object(self):
         self.put("key")
         request = self.in_http_chunks(gzip.compress(b"new"))

@@ -88,6 +88,8 @@ class Rules(LifecycleTest):
             ("MalformedXML", after(1, "x", Prefix="a", And={"Prefix": "b"})),
             ("MalformedXML", rule("x", Expiration={"Days": 1, "Date": MIDNIGHT})),
             ("MalformedXML", rule("x", Expiration={})),
+            ("MalformedXML", {"ID": "x", "Status": "Enabled", "Expiration": {"Days": 1}}),
+            ("MalformedXML", after(1, "x", And={"Tags": []})),
         ]:
             with self.subTest(bad):
                 self.assert_fails(code, self.set_rules, after(1), bad)
@@ -105,7 +107,7 @@ class Rules(LifecycleTest):
     def test_a_date_may_have_an_offset_unless_that_takes_it_past_the_year_9999(self):
         for day, status in (30, 200), (31, 400):
             expiration = f"<Expiration><Date>9999-12-{day}T23:00:00-01:00</Date></Expiration>"
-            xml = f'<LifecycleConfiguration>&#13;<Rule xmlns=""><Status>Enabled</Status>{expiration}</Rule></LifecycleConfiguration>'
+            xml = f'<LifecycleConfiguration>&#13;<Rule xmlns=""><Status>Enabled</Status><Filter/>{expiration}</Rule></LifecycleConfiguration>'
             self.assertEqual(Signed("PUT", f"/{self.bucket}?lifecycle", xml.encode()).send().status, status)
             self.assertEqual(self.rules()[0]["Expiration"], {"Date": datetime(9999, 12, 31, tzinfo=UTC)})
 

@@ -55,6 +55,11 @@ class LongCopy(BucketTest):
                 "ServiceUnavailable", copy, **self.at("copy"), CopySource=self.at("source")
             )
 
+    def test_a_batch_of_which_every_delete_fails_does_not_get_200(self):
+        with without_a_quorum():
+            delete, batch = client_without_retries().delete_objects, {"Objects": [{"Key": "a"}, {"Key": "b"}]}
+            self.assert_fails("ServiceUnavailable", delete, Bucket=self.bucket, Delete=batch)
+
     def copy_request(self):
         self.put("source")
         source = {"x-amz-copy-source": f"{self.bucket}/source"}

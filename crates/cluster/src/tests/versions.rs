@@ -171,6 +171,19 @@ async fn gets_and_every_page_of_listings_follow_a_plain_model_however_unequal_th
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_listing_repeats_nothing_after_a_null_version_that_has_left_no_trace() {
+    let stage = enabled().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    let after_null_of = async |name: &str| {
+        let query = ListQuery { after: Some(name.into()), limit: 9, ..ListQuery::default() };
+        let page = stage.client.list_versions(&stage.bucket, &query, Some(VersionId::Null)).await;
+        page.map(|it| it.entries.len())
+    };
+    assert_eq!(after_null_of("k").await, Err(Error::LostMarker));
+    assert_eq!(after_null_of("gone").await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listing_goes_on_after_versions_that_were_deleted_as_they_were_listed() {
     let stage = enabled().await;
     let mut ids = Vec::new();

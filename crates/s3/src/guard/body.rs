@@ -47,8 +47,15 @@ impl Guard {
                 let whole = Payload::of_request(body, most, memory, stall_timeout);
                 let whole = Box::pin(whole.collect_undeclared(needs_length)).await?;
                 let verifier = Verifier::for_request(headers, Some(whole.len() as u64), chain)?;
-                let (verifier, memory) =
+                let (mut verifier, memory) =
                     (verifier.with_checksum(headers)?, Charge::new(connection));
+                // A client that tries again sends only what is left of its stream.
+                if !verifier.has_digest() {
+                    return Err(s3_error!(
+                        MissingContentLength,
+                        "declare the body's length, or else a digest of it such as Content-MD5"
+                    ));
+                }
                 Ok((Body::empty(), Some(Payload::of_whole(whole, verifier, memory, stall_timeout))))
             }
             Input::Payload => {
@@ -81,7 +88,7 @@ impl Guard {
     }
 }
 
-pub(super) fn needs_length(most_bytes: u64) -> S3Error {
+fn needs_length(most_bytes: u64) -> S3Error {
     s3_error!(MissingContentLength, "a body over {} MiB needs a Content-Length", most_bytes >> 20)
 }
 

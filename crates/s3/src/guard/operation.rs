@@ -6,6 +6,7 @@
 use cairn_map::Right;
 use hyper::{HeaderMap, Method};
 use s3s::header::X_AMZ_COPY_SOURCE;
+use s3s::{S3Result, s3_error};
 
 use super::permit::Need;
 use super::query::Query;
@@ -383,6 +384,24 @@ impl Operation {
                 && (!operation.is_for_settings || names().any(|name| operation.selects(name)))
         })?;
         names().all(|name| !found.is_ruled_out_by(name)).then_some(found)
+    }
+
+    /// SDKs name what they mean in `x-id`. If one leaves out a parameter that it was not given, an abort
+    /// looks like a delete, and a copy like the put of nothing.
+    pub(super) fn check_intent(&self, query: &Query) -> S3Result<()> {
+        let meant = query.get("x-id").and_then(|id| OPERATIONS.iter().find(|it| it.name == id));
+        // A presigned put or part becomes a copy by a header alone, which its SDK does not look at.
+        let is_other = |it: &&Self| {
+            it.name != self.name && !(self.is_copy() && it.selectors == self.selectors)
+        };
+        match meant.filter(|_| !self.is_read()).filter(is_other) {
+            None => Ok(()),
+            Some(Self { name, .. }) => Err(s3_error!(
+                InvalidRequest,
+                "this {name} lacks a parameter or a header, and would act as {}",
+                self.name
+            )),
+        }
     }
 
     /// Whether `parameter` is one that picks it out.

@@ -66,6 +66,10 @@ impl Operations {
             .concat();
         let mut outcomes = self.coordinator.node().in_batches(deletes).await;
         outcomes.sort_by_key(|(place, _)| *place);
+        // Some clients look only at the status, and none sends a batch again after a 200.
+        if outcomes.iter().all(|(_, outcome)| outcome.as_ref().is_err_and(is_outage)) {
+            outcomes.swap_remove(0).1?;
+        }
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for ((_, outcome), object) in outcomes.into_iter().zip(batch.objects) {
             let (key, version_id) = (Some(object.key), object.version_id);
@@ -115,7 +119,7 @@ impl Operations {
             };
             // Each of the rest would wait as long, to fail in the same way.
             if let Err(error) = &outcome
-                && matches!(error.code(), ServiceUnavailable | SlowDown)
+                && is_outage(error)
             {
                 obstacle = Some(repeated(error));
             }
@@ -186,6 +190,10 @@ fn in_turns(objects: &[ObjectIdentifier]) -> Vec<Vec<usize>> {
         objects[a].key == objects[b].key && objects[a].version_id.is_some()
     };
     places.chunk_by(take_turns).map(Vec::from).collect()
+}
+
+fn is_outage(error: &S3Error) -> bool {
+    matches!(error.code(), ServiceUnavailable | SlowDown)
 }
 
 fn repeated(error: &S3Error) -> S3Error {

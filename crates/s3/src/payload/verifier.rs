@@ -130,6 +130,14 @@ impl Verifier {
         Ok(self)
     }
 
+    /// Whether the client has given a digest in its headers, which would show a body that is cut short.
+    pub fn has_digest(&mut self) -> bool {
+        let Hashes { sha256, checksum, .. } = self.hashes();
+        sha256.is_some()
+            || matches!(checksum, Some((_, Claimed::InHeader(_))))
+            || self.claimed_md5.is_some()
+    }
+
     /// Computes this checksum, whether or not the client gives it.
     pub fn compute(&mut self, algorithm: Algorithm) -> S3Result<()> {
         let (sent, expected) = (self.compute_unless_chosen(algorithm).name(), algorithm.name());

@@ -44,8 +44,8 @@ impl Coordinator {
     /// One page of a bucket's versions and markers, by name and then from the newest down. With
     /// `after_id`, it starts with the older versions of the name `query.after`.
     ///
-    /// That version need not exist any more. But if it is a null version that has since been replaced,
-    /// or whose tombstone has been dropped, versions of its name may be listed again.
+    /// That version need not exist any more, unless it is a null version that has left no trace of its
+    /// place. If a null version has since been replaced, the page starts beneath the new one.
     pub async fn list_versions(
         self: &Arc<Self>,
         bucket: &Bucket,
@@ -70,7 +70,7 @@ impl Coordinator {
         let limit = query.limit.saturating_add(1);
         let mut walk = Walk { limit, ..Walk::default() };
         // The name that is being listed, and where its current version stands.
-        let mut latest = None;
+        let (mut latest, mut unplaced) = (None, None);
         if let Some((null, id)) = resumed.filter(|(null, _)| scope.range.contains(null)) {
             let subject = Subject::Current(null.clone());
             let (held, current) = futures::try_join!(
@@ -83,6 +83,7 @@ impl Coordinator {
                     held.holding.map_or(Position::TOP, |it| Position::of(it.version))
                 }
             };
+            unplaced = (id == VersionId::Null && held.holding.is_none()).then(|| null.clone());
             walk.beneath = Some((position, held.holding));
             latest = Some((
                 null[key::HEAD_BYTES..].to_vec(),
@@ -95,6 +96,11 @@ impl Coordinator {
             Ok(info.and_then(|info| lines.add(&scope, register, info)).unwrap_or(Next::Older))
         };
         self.walk(scope.clone(), walk, visit).await?;
+        if let Some(Item::Entry(first, _)) = lines.items.first()
+            && unplaced == Some(key::null_of(first))
+        {
+            return Err(Error::LostMarker);
+        }
         Ok(page_of(&lines.items, query.limit, |key, info| {
             latest.take_if(|(name, _)| name != key.name);
             // Not by its id, as a null version may have been replaced since it was read.
