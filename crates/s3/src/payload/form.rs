@@ -105,7 +105,7 @@ impl Form {
             let name = parameter(disposition, "name").ok_or_else(malformed)?.to_ascii_lowercase();
             if name == "file" {
                 let path = parameter(disposition, "filename").unwrap_or_default();
-                break path.rsplit(['/', '\\']).next().unwrap_or_default().to_owned();
+                break last_segment(path);
             }
             if fields.insert(name, take_until(&boundary.0)?.to_owned()).is_some() {
                 return Err(s3_error!(InvalidArgument, "the form repeats a field"));
@@ -158,7 +158,7 @@ fn parameter<'a>(header: &'a str, name: &str) -> Option<&'a str> {
     loop {
         let (found, after) = rest.split_once(';')?.1.split_once('=')?;
         let (value, after) = match after.strip_prefix('"') {
-            Some(quoted) => quoted.split_once('"')?,
+            Some(quoted) => quoted.split_at(closing_quote(quoted)?),
             None => after.split_at(after.find(';').unwrap_or(after.len())),
         };
         if found.trim().eq_ignore_ascii_case(name) {
@@ -166,6 +166,22 @@ fn parameter<'a>(header: &'a str, name: &str) -> Option<&'a str> {
         }
         rest = after;
     }
+}
+
+/// Some clients write a quote as `\"`, and browsers leave a backslash as it is, even at the end.
+fn closing_quote(quoted: &str) -> Option<usize> {
+    let mut is_escaped = false;
+    let unescaped = quoted.find(|it| {
+        let was_escaped = is_escaped;
+        is_escaped = it == '\\' && !was_escaped;
+        it == '"' && !was_escaped
+    });
+    unescaped.or_else(|| quoted.rfind('"'))
+}
+
+/// A file's name, without the folders that some browsers put before it.
+fn last_segment(path: &str) -> String {
+    path.replace("\\\"", "\"").rsplit(['/', '\\']).next().unwrap_or_default().to_owned()
 }
 
 fn malformed() -> S3Error {
@@ -221,6 +237,19 @@ mod tests {
             body in "(--b|\r\n|--|é|\"|;|=|name=file|name=a|Content-Disposition:;){0,20}",
         ) {
             files(body.as_bytes(), 3);
+        }
+    }
+
+    #[test]
+    fn a_file_name_keeps_its_escaped_quotes_and_loses_its_folders() {
+        for (sent, name) in [
+            (r#"7\" single.jpg"#, r#"7" single.jpg"#),
+            (r#"C:\\a\\\"b\"; name=\"c\""#, r#""b"; name="c""#),
+            (r"C:\photos\cat.jpg", "cat.jpg"),
+            (r"folder\", ""),
+        ] {
+            let header = format!(r#"form-data; name="file"; filename="{sent}""#);
+            assert_eq!(last_segment(parameter(&header, "filename").unwrap()), name);
         }
     }
 
