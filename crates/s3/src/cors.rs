@@ -23,6 +23,10 @@ const MAX_BYTES: usize = 64 * 1024;
 /// What every answer to a page repeats of a rule.
 const MAX_REPEATED_BYTES: usize = 4 * 1024;
 const MAX_NAMES: usize = 100;
+/// What an answer repeats of a request that anybody can send. Together they leave its head within
+/// 4 KiB, beyond which some proxies take the node for broken. No host has a longer name.
+const MAX_ORIGIN_BYTES: usize = 300;
+const MAX_NAMES_BYTES: usize = 3 * 1024;
 const METHODS: [&str; 5] = ["GET", "HEAD", "PUT", "POST", "DELETE"];
 /// What the answers from a bucket with rules depend on.
 pub const VARY: &str = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method";
@@ -105,6 +109,10 @@ impl Rules {
     }
 
     fn grant(&self, origin: &str, method: &str, names: &[&str]) -> Option<HeaderMap> {
+        let listed = names.join(", ");
+        if origin.len() > MAX_ORIGIN_BYTES || listed.len() > MAX_NAMES_BYTES {
+            return None;
+        }
         let rule = self.0.iter().find(|rule| {
             let allows =
                 |name: &&str| rule.headers.iter().any(|it| matches(&it.to_lowercase(), name));
@@ -118,7 +126,7 @@ impl Rules {
             (header::ACCESS_CONTROL_ALLOW_ORIGIN, if is_for_all { "*" } else { origin }),
             (header::ACCESS_CONTROL_ALLOW_CREDENTIALS, if is_for_all { "" } else { "true" }),
             (header::ACCESS_CONTROL_ALLOW_METHODS, &rule.methods.join(", ")),
-            (header::ACCESS_CONTROL_ALLOW_HEADERS, &names.join(", ")),
+            (header::ACCESS_CONTROL_ALLOW_HEADERS, &listed),
             (header::ACCESS_CONTROL_EXPOSE_HEADERS, &rule.exposed.join(", ")),
             (header::ACCESS_CONTROL_MAX_AGE, &max_age),
             (header::VARY, VARY),

@@ -45,6 +45,15 @@ class Cors(BucketTest):
         self.assert_fails("NoSuchCORSConfiguration", self.third.get_bucket_cors, Bucket=self.bucket)
         self.assertEqual(self.preflight(OURS, "GET").outcome, (403, "AccessForbidden"))
 
+    def test_a_stranger_cannot_make_the_head_of_an_answer_long(self):
+        self.configure(RULES)
+        origin, name = "https://" + "a" * 280 + ".example.com", "x-amz-meta-" + "a" * 3061
+        longest = self.preflight(origin, "PUT", name)
+        self.assertEqual(longest.status, 200)
+        self.assertLess(len(str(longest.headers)), 4000)
+        self.assertEqual(self.preflight(origin, "PUT", name + "a").status, 403)
+        self.assertEqual(self.preflight(origin.replace("//", "//a"), "PUT", name).status, 403)
+
     def test_bad_rules_are_refused(self):
         for bad in (
             {"AllowedMethods": ["PATCH"]},
