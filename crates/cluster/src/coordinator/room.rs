@@ -184,7 +184,7 @@ impl Coordinator {
     }
 
     /// A member that does not answer is taken to be as it last was.
-    async fn ask_for_room(
+    pub(super) async fn ask_for_room(
         self: &Arc<Self>,
         route: &Route,
         seat: Seat,

@@ -141,3 +141,24 @@ async fn an_upload_that_hangs_up_before_its_first_window_has_arrived_leaves_noth
     assert_eq!(stage.calls("Append").await.len(), 3);
     assert_eq!(stage.store(1).free_bytes(), free_bytes);
 }
+
+async fn begin_copy(stage: &Stage, name: &str, size: usize) -> Result<Put, Error> {
+    let mut put = stage.client.put(&stage.bucket, name, size as u64);
+    put.announce_copy().await.map(|()| put)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_will_not_fit_beside_the_others_is_refused_before_its_first_byte() {
+    let (stage, _ballast) = tight_stage().await;
+    let mut first = begin_copy(&stage, "first", 6 * TENTH).await.unwrap();
+    first.write(body(1, 4 * TENTH)).await.unwrap();
+    // Neither the bytes that are written nor a copy that is refused count against the last.
+    let (long, short) = futures::join!(
+        begin_copy(&stage, "long", 5 * TENTH + 2 * WINDOW),
+        begin_copy(&stage, "short", 3 * TENTH)
+    );
+    assert_eq!((long.err(), short.err()), (Some(Error::Full), None));
+    drop(first);
+    stage.calls("").await;
+    begin_copy(&stage, "long", 9 * TENTH).await.unwrap();
+}

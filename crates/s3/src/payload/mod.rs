@@ -63,6 +63,8 @@ pub struct Payload {
     /// For the batches so far, up to `most_held_bytes`. Bytes that are only declared cost nothing.
     memory: Charge,
     most_held_bytes: u64,
+    /// Whether its bytes are those of another object.
+    pub is_copy: bool,
 }
 
 /// Bytes as they come.
@@ -113,6 +115,7 @@ impl Payload {
         Self {
             source,
             is_read: false,
+            is_copy: false,
             piece: Bytes::new(),
             batch: BytesMut::new(),
             copied_bytes: 0,
