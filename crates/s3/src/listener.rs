@@ -10,14 +10,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::Sender;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use hyper::body::{Body, Incoming};
-use hyper::header::{CONNECTION, HeaderValue};
+use hyper::header::{CONNECTION, EXPECT, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper::{Request, Response};
+use hyper::{Request, Response, Version};
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -25,7 +24,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::clients::{
-    BUFFER_BYTES, CLOSING_PAUSE, Clients, Connection, FULL_PAUSE, Full, Limits, Peer, Socket,
+    BUFFER_BYTES, CLOSING_PAUSE, Clients, Connection, FULL_PAUSE, Full, Limits, Meter, Socket,
 };
 
 /// How long requests that are running get to finish when the server stops.
@@ -88,12 +87,10 @@ impl Listener {
                 Some(ended) = connections.join_next_with_id() => {
                     stoppers.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
                 }
-                Some(socket) = arrivals.next() => {
+                Some((tcp, meter)) = arrivals.next() => {
                     let (stopper, stopped) = oneshot::channel();
-                    let peer = socket.peer();
-                    let sender = Sender::new(move || peer.is_connected());
-                    let task = attend(socket, tls.clone(), handler.clone(), limits, stopped);
-                    stoppers.insert(connections.spawn(sender.scope(task)).id(), stopper);
+                    let task = attend(tcp, meter, tls.clone(), handler.clone(), limits, stopped);
+                    stoppers.insert(connections.spawn(task).id(), stopper);
                 }
             }
         }
@@ -104,7 +101,7 @@ impl Listener {
 }
 
 /// The next connection for which there is room.
-async fn next_socket(listener: &TcpListener, clients: &Arc<Clients>) -> Socket {
+async fn next_socket(listener: &TcpListener, clients: &Arc<Clients>) -> (TcpStream, Meter) {
     loop {
         while clients.has_too_many_sockets() {
             sleep(CLOSING_PAUSE).await;
@@ -112,7 +109,7 @@ async fn next_socket(listener: &TcpListener, clients: &Arc<Clients>) -> Socket {
         match accept(listener, clients.limits).await {
             Ok((stream, address)) => loop {
                 match clients.enter(address) {
-                    Ok(connection) => return Socket::new(stream, connection),
+                    Ok(connection) => return (stream, Meter::new(connection)),
                     // To wait for it would hold up every other address.
                     Err(Full::Address) => break,
                     Err(Full::Port) => sleep(FULL_PAUSE).await,
@@ -136,45 +133,38 @@ async fn accept(listener: &TcpListener, limits: Limits) -> io::Result<(TcpStream
 
 /// Serves one connection, from its first byte to its last.
 async fn attend(
-    mut socket: Socket,
+    tcp: TcpStream,
+    meter: Meter,
     tls: Option<TlsAcceptor>,
     handler: Arc<impl Handler>,
     limits: Limits,
     mut stopped: Stopped,
 ) {
-    let (account, peer) = (socket.connection().clone(), socket.peer());
-    let lingers = match tls {
-        None => converse(&mut socket, &*handler, &account, &peer, limits, &mut stopped).await,
-        // Boxed, so that a plain connection does not carry the room for this.
-        Some(tls) => {
-            Box::pin(async {
-                let stream = timeout(limits.stall, tls.accept(&mut socket)).await??;
-                converse(stream, &*handler, &account, &peer, limits, &mut stopped).await
-            })
-            .await
-        }
-    };
-    match lingers {
-        Ok(true) => {
+    let served = async {
+        let mut socket = Socket::open(tcp, meter, tls).await?;
+        let peer = socket.peer();
+        let sender = Sender::new(move || peer.is_connected());
+        if sender.scope(converse(&mut socket, &*handler, limits, &mut stopped)).await? {
             // Closing with bytes unread resets the connection, and the client might then never
             // see why its upload was refused.
             let _ = timeout(LINGER, socket.discard()).await;
         }
-        Ok(false) => {}
-        Err(error) => tracing::debug!(%error, "a client's connection broke"),
+        io::Result::Ok(())
+    };
+    if let Err(error) = served.await {
+        tracing::debug!(%error, "a client's connection broke");
     }
 }
 
 /// Answers requests until the connection ends, or until it is stopped and idle. Says whether it
 /// ended by itself.
 async fn converse(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    socket: &mut Socket,
     handler: &impl Handler,
-    account: &Arc<Connection>,
-    peer: &Peer,
     limits: Limits,
     stopped: &mut Stopped,
 ) -> io::Result<bool> {
+    let (account, peer) = (&socket.connection().clone(), &socket.peer());
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new())
         .header_read_timeout(limits.idle)
@@ -183,19 +173,21 @@ async fn converse(
         // A client that has finished sending still gets its answer, and a commit is never
         // dropped halfway because its client left. A write asks its `Sender` before it commits.
         .half_close(true);
-    let service = service_fn(|request: Request<Incoming>| {
+    let service = service_fn(|request: Request<Incoming>| async move {
         if !request.method().is_safe() {
             peer.acknowledge();
         }
-        handler.answer(request, account).map(|mut response| {
-            account.answered();
-            if account.should_close() {
-                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-            }
-            Ok::<_, Infallible>(response)
-        })
+        if awaits_continue_for_nothing(&request) {
+            peer.send_continue().await;
+        }
+        let mut response = handler.answer(request, account).await;
+        account.answered();
+        if account.should_close() {
+            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        Ok::<_, Infallible>(response)
     });
-    let mut connection = pin!(http.serve_connection(TokioIo::new(stream), service));
+    let mut connection = pin!(http.serve_connection(TokioIo::new(socket), service));
     tokio::select! {
         biased;
         ended = &mut connection => ended.map(|()| true).map_err(io::Error::other),
@@ -204,4 +196,13 @@ async fn converse(
             connection.await.map(|()| false).map_err(io::Error::other)
         }
     }
+}
+
+/// hyper sends no `100 Continue` for an empty body. botocore asks for one all the same. If it gets a
+/// final status in its place, it takes that for the status of the connection's next upload too.
+fn awaits_continue_for_nothing(request: &Request<Incoming>) -> bool {
+    let is_continue = |it: &HeaderValue| it.as_bytes().eq_ignore_ascii_case(b"100-continue");
+    request.body().is_end_stream()
+        && request.version() == Version::HTTP_11
+        && request.headers().get(EXPECT).is_some_and(is_continue)
 }

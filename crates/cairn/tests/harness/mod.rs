@@ -3,6 +3,7 @@
 #![allow(dead_code, unused_imports, reason = "each test file uses its own part of this")]
 #![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
 
+mod balancer;
 mod cluster;
 mod etcd;
 mod load;
@@ -10,6 +11,7 @@ mod ports;
 mod process;
 mod s3;
 
+pub use balancer::Balancer;
 pub use cluster::{Cluster, cairn, is_running, succeeded};
 pub use etcd::{EtcdCluster, MEMBERS};
 pub use load::Load;

@@ -22,7 +22,7 @@ from xml.etree import ElementTree
 from intruders import Key
 from operations import OWNER, cors
 from support import CLUSTER, KIB, MIB, BucketTest, client_without_retries, damage, memory_growth
-from wire import Answer, Form, Request, Signed, ask_admin, metric
+from wire import Answer, Form, Request, Signed, ask_admin, metric, secure
 
 NODE = CLUSTER["nodes"][0]
 LOG = Path(NODE["pid_file"]).with_name("log")
@@ -99,7 +99,10 @@ class Attacks(BucketTest):
             connection.bind((source, 0))
             with contextlib.suppress(ConnectionError):
                 connection.connect(address)
-                connection.sendall(sent)
+                # One that says nothing does not begin a handshake either.
+                if sent:
+                    self.crowd[-1] = secure(connection, address)
+                    self.crowd[-1].sendall(sent)
 
     def assert_served(self, size_bytes=100 * KIB):
         """On new connections, and with no second attempt."""

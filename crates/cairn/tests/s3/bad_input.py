@@ -447,10 +447,16 @@ class Requests(WithEarlierValue):
         )
 
     def test_a_connection_is_closed_if_it_expected_100_continue_and_got_none(self):
-        # The AWS CLI 1 would take the status of this answer for that of the next, and hang.
-        for path, body in (self.path, b""), ("/no-such-bucket/key", b"new"):
-            with Signed("PUT", path, body, {"Expect": "100-continue"}).begin(0) as connection:
-                self.assertEqual(Answer(connection, "PUT").headers["Connection"], "close")
+        # botocore would take the status of this answer for that of the next, and hang.
+        with Signed("PUT", "/no-such-bucket/key", b"new", {"Expect": "100-continue"}).begin(0) as connection:
+            self.assertEqual(Answer(connection, "PUT").headers["Connection"], "close")
+
+    def test_an_empty_body_gets_its_100_continue(self):
+        # To close the connection is not enough, as a proxy keeps its client's open.
+        for path, status in (self.path, 200), ("/no-such-bucket/key", 404):
+            with Signed("PUT", path, b"", {"Expect": "100-continue"}).begin() as connection:
+                self.assertEqual(connection.recv(25), b"HTTP/1.1 100 Continue\r\n\r\n")
+                self.assertEqual(Answer(connection, "PUT").status, status)
 
     def test_garbage_closes_only_its_own_connection(self):
         get = Signed("GET", self.path)

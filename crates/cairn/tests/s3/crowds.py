@@ -1,10 +1,10 @@
 """Clients that try to use a port up. main.rs has the cluster's settings."""
 
 import contextlib
-import socket
 
+from long_copy import without_a_quorum
 from support import CLUSTER, KIB, BucketTest
-from wire import Answer, Request
+from wire import Answer, Request, Signed, connect
 
 NODE = CLUSTER["nodes"][0]
 # A request that needs no key, its status, and how many connections one address may have.
@@ -22,7 +22,7 @@ class Crowds(BucketTest):
     def test_one_address_cannot_take_every_connection(self):
         for url, status, share in PORTS:
             request = Request("GET", url)
-            dial = lambda source: socket.create_connection(request.address, 120, (source, 0))
+            dial = lambda source: connect(request.address, source)
 
             def try_from(source):
                 with dial(source) as connection:
@@ -42,6 +42,20 @@ class Crowds(BucketTest):
             with bystander:
                 self.assertEqual(status_of(request, bystander), status)
 
+    def test_a_request_that_the_node_is_working_on_is_not_cut_off(self):
+        put, other = Signed("PUT", f"/{self.bucket}/key", headers={"Expect": "100-continue"}), Signed("GET", f"/{self.bucket}?max-keys=x")
+        with contextlib.ExitStack() as open_ones:
+            running, *idle = [open_ones.enter_context(connect(put.address, "127.0.0.4")) for _ in range(10)]
+            # With the same key, so that only the time waited sets them apart.
+            for connection in running, *idle:
+                self.assertEqual(status_of(other, connection), 400)
+            with without_a_quorum():
+                running.sendall(put.head())
+                self.assertEqual(running.recv(25), b"HTTP/1.1 100 Continue\r\n\r\n")
+                for _ in range(100):
+                    status_of(other, open_ones.enter_context(connect(put.address, "127.0.0.4")))
+            self.assertIn(Answer(running, "PUT").status, (200, 503))
+
     def test_a_head_is_bounded_in_length_and_in_headers(self):
         for url, status, _ in PORTS:
             for headers, expected in [
@@ -50,5 +64,5 @@ class Crowds(BucketTest):
                 ({f"a{number}": "v" for number in range(200)}, (431, None)),
             ]:
                 request = Request("GET", url, headers=headers)
-                with socket.create_connection(request.address, 120) as connection:
+                with connect(request.address) as connection:
                     self.assertIn(status_of(request, connection), expected)

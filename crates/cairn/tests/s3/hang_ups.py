@@ -1,5 +1,6 @@
 """A client or a proxy gives up on a paused node, and goes on through another."""
 
+import contextlib
 import socket
 import ssl
 import struct
@@ -12,6 +13,7 @@ from wire import Answer, Form, Signed
 def deliver(request):
     """A connection that has its handshake behind it, and a function that sends the request."""
     connection = socket.create_connection(request.address, 120)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
     if authority := CLUSTER.get("authority_file"):
         context = ssl.create_default_context(cafile=authority)
         connection = context.wrap_socket(connection, server_hostname=request.address[0])
@@ -19,6 +21,10 @@ def deliver(request):
 
 
 class HangUps(BucketTest):
+    def hang_up(self, connection):
+        # The same FIN as `close` sends, but the answer shows when the node has finished.
+        socket.socket.shutdown(connection, socket.SHUT_WR)
+
     def test_every_kind_of_write(self):
         at = lambda key: f"/{self.bucket}/{key}"
         source = lambda key: {"x-amz-copy-source": at(key), "x-amz-metadata-directive": "REPLACE"}
@@ -47,8 +53,7 @@ class HangUps(BucketTest):
         with paused(CLUSTER["nodes"][:1]):
             for connection, send in lines:
                 send()
-                # The same FIN as `close` sends, but the answer shows when the node has finished.
-                socket.socket.shutdown(connection, socket.SHUT_WR)
+                self.hang_up(connection)
             for key in writes:
                 self.second.put_object(
                     **self.at(key), Body=b"later", Tagging="a=b", ContentType="text/later"
@@ -81,6 +86,22 @@ class HangUps(BucketTest):
                 send()
                 self.assertEqual(Answer(connection, "DELETE").status, 204)
                 self.assertGreater(bare_segments(), before)
+
+
+class CloseNotify(HangUps):
+    """Ends only the TLS session, as Python's asyncio does until that is answered."""
+
+    def hang_up(self, connection):
+        connection.setblocking(False)
+        with contextlib.suppress(ssl.SSLWantReadError):
+            connection.unwrap()
+        connection.settimeout(120)
+
+
+class CloseNotifyBehindAnotherRequest(CloseNotify):
+    def hang_up(self, connection):
+        connection.sendall(b"GET / HTTP/1.1\r\nName: " + b"v" * 40_000)
+        super().hang_up(connection)
 
 
 class Unheard(BucketTest):

@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 from xml.etree import ElementTree
 
+from botocore.exceptions import HTTPClientError
 from support import CLUSTER, MIB, BucketTest, client_without_retries, etag
 from wire import Answer, Signed
 
@@ -41,9 +42,12 @@ class LongCopy(BucketTest):
             answer = http.client.HTTPResponse(copy.begin())
             answer.begin()
         self.assertEqual((answer.status, answer.chunked), (200, True))
-        result = ElementTree.fromstring(answer.read())
-        # On a starved machine the others may wake too late.
-        if result.findtext("Code") != "ServiceUnavailable":
+        try:
+            result = ElementTree.fromstring(answer.read())
+        except http.client.IncompleteRead as cut:
+            # On a starved machine the others may wake too late.
+            self.assertIn(b"<Code>ServiceUnavailable</Code>", cut.partial)
+        else:
             self.assertEqual(result.findtext("{*}ETag"), etag(b"value"))
             self.assert_holds("copy", b"value")
 
@@ -51,22 +55,30 @@ class LongCopy(BucketTest):
         self.put("source")
         with without_a_quorum():
             copy = client_without_retries().copy_object
-            self.assert_fails(
-                "ServiceUnavailable", copy, **self.at("copy"), CopySource=self.at("source")
-            )
+            self.assertRaises(HTTPClientError, copy, **self.at("copy"), CopySource=self.at("source"))
 
     def copy_request(self):
         self.put("source")
         source = {"x-amz-copy-source": f"{self.bucket}/source"}
         return Signed("PUT", f"/{self.bucket}/copy", headers=source)
 
-    def test_a_late_error_has_the_word_that_some_clients_look_for(self):
+    def test_a_late_error_is_whole_neither_as_http_nor_as_xml(self):
         copy = self.copy_request()
-        with without_a_quorum(), copy.begin() as connection:
-            answer = Answer(connection, "PUT")
-        self.assertEqual(answer.status, 200)
-        self.assertEqual(ElementTree.fromstring(answer.body).findtext("Code"), "ServiceUnavailable")
-        self.assertIn(b"InternalError", answer.body)
+        upload = self.s3.create_multipart_upload(**self.at("copy"))["UploadId"]
+        part = Signed("PUT", f"/{self.bucket}/copy?partNumber=1&uploadId={upload}", headers={"x-amz-copy-source": f"{self.bucket}/source"})
+        with without_a_quorum(), copy.begin() as first, part.begin() as second:
+            for connection in first, second:
+                with self.assertRaises(http.client.IncompleteRead) as cut:
+                    Answer(connection, "PUT")
+                self.assertRegex(cut.exception.partial, b"<Error><Code>ServiceUnavailable</Code>.*InternalError")
+                # mc reads no further than the end of the first element, and takes any for a result.
+                self.assertNotIn(b"</Error>", cut.exception.partial)
+
+    def test_a_completion_that_fails_late_has_its_own_status(self):
+        upload, parts = self.upload_one_part("key", b"value")
+        with without_a_quorum():
+            refusal = self.assert_fails("ServiceUnavailable", client_without_retries().complete_multipart_upload, **upload, **parts)
+        self.assertEqual(refusal["ResponseMetadata"]["HTTPStatusCode"], 503)
 
     def test_http_1_0_gets_no_early_answer(self):
         copy = self.copy_request()

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
 
 mod date_marks;
+mod front_doors;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod rotten_tags;
@@ -27,6 +28,14 @@ fn cluster(options: &[&str]) -> Cluster {
 /// Runs a module, class or method with `unittest`.
 fn run(tests: &str, cluster: &Cluster) {
     run_with(tests, cluster, &[]);
+}
+
+/// The same, on a cluster with these settings without TLS, and then on one with it.
+fn run_both_ways(tests: &str, settings: &[&str]) {
+    for way in [&[][..], &["--tls"]] {
+        let settings = settings.iter().flat_map(|&setting| ["--set", setting]);
+        run(tests, &cluster(&Vec::from_iter(settings.chain(way.iter().copied()))));
+    }
 }
 
 /// The same, with variables that say where other clients are.
@@ -194,7 +203,8 @@ fn a_client_hears_from_a_long_copy_before_it_ends() {
     for test in [
         "its_answer_begins_early_and_ends_with_the_result",
         "a_client_notices_that_it_failed_after_all",
-        "a_late_error_has_the_word_that_some_clients_look_for",
+        "a_late_error_is_whole_neither_as_http_nor_as_xml",
+        "a_completion_that_fails_late_has_its_own_status",
         "http_1_0_gets_no_early_answer",
     ] {
         let cluster = cluster(&["--set", "s3.stall_timeout_s=4"]);
@@ -206,6 +216,13 @@ fn a_client_hears_from_a_long_copy_before_it_ends() {
 fn a_write_whose_sender_has_hung_up_undoes_no_later_one() {
     run("hang_ups.HangUps", &cluster(&[]));
     run("hang_ups.HangUps", &cluster(&["--tls"]));
+}
+
+#[test]
+fn the_end_of_a_tls_session_is_a_hang_up() {
+    for class in ["CloseNotify", "CloseNotifyBehindAnotherRequest"] {
+        run(&format!("hang_ups.{class}.test_every_kind_of_write"), &cluster(&["--tls"]));
+    }
 }
 
 #[test]
@@ -303,7 +320,7 @@ fn a_version_2_url_and_a_plus_have_only_one_reading() {
 
 #[test]
 fn a_download_that_is_read_very_slowly_is_not_cut_off() {
-    run("slow_reader", &cluster(&["--set", "s3.stall_timeout_s=2"]));
+    run_both_ways("slow_reader", &["s3.stall_timeout_s=2"]);
 }
 
 #[test]
@@ -314,7 +331,7 @@ fn no_intruder_gets_in() {
 #[test]
 fn no_client_can_use_a_port_up() {
     let settings = ["s3.max_connections_per_address=10", "s3.idle_timeout_s=600"];
-    run("crowds", &cluster(&settings.map(|setting| ["--set", setting]).concat()));
+    run_both_ways("crowds", &settings);
 }
 
 /// One cluster each, since a node's peak of memory and its log would show what went before.
@@ -327,8 +344,7 @@ fn withstand(attack: &str, memory_mib: u32) {
         "s3.idle_timeout_s=600",
         "threads=2",
     ];
-    let settings = settings.map(|setting| ["--set", setting]).concat();
-    run(&format!("attacks.Attacks.test_{attack}"), &cluster(&settings));
+    run_both_ways(&format!("attacks.Attacks.test_{attack}"), &settings);
 }
 
 #[test]
@@ -379,5 +395,5 @@ fn the_settings_take_effect() {
         "s3.client_memory_mib=12",
         "s3.idle_timeout_s=5",
     ];
-    run("settings", &cluster(&settings.map(|setting| ["--set", setting]).concat()));
+    run_both_ways("settings", &settings);
 }

@@ -10,7 +10,7 @@ from botocore.config import Config
 from intruders import Key
 from operations import WRITE
 from support import CLUSTER, MIB, BucketTest, client
-from wire import Answer, Form, Request, Signed, metric
+from wire import TLS, Answer, Form, Request, Signed, connect, metric
 
 MAX_CONNECTIONS = 20
 
@@ -36,7 +36,7 @@ class Settings(BucketTest):
         s3 = client(config=Config(signature_version="s3v4"))
         form = Form(s3.generate_presigned_post(self.bucket, "key"))
         form.target, form.headers["Host"] = "/", host
-        self.assertEqual(form.send().headers["Location"], f"http://{host}/key")
+        self.assertEqual(form.send().headers["Location"], f"{'https' if TLS else 'http'}://{host}/key")
 
     def test_a_host_under_the_domain_never_leaves_the_bucket_to_the_path(self):
         other = f"{self.bucket}-other"
@@ -82,7 +82,7 @@ class Settings(BucketTest):
     def test_a_connection_beyond_the_limit_takes_the_place_of_the_idlest(self):
         self.s3.close()
         request, began = Signed("GET", "/"), time.monotonic()
-        idle = [socket.create_connection(request.address, 120) for _ in range(MAX_CONNECTIONS)]
+        idle = [connect(request.address) for _ in range(MAX_CONNECTIONS)]
         self.assertEqual(request.send().status, 200)
         metrics = Request("GET", CLUSTER["nodes"][0]["admin"] + "/metrics").send().body
         self.assertRegex(metrics, rb'cairn_s3_evictions_total{resource="connections"} [1-9]')
@@ -101,7 +101,7 @@ class Settings(BucketTest):
     def test_a_head_that_trickles_is_ended_on_both_ports(self):
         for port in "s3", "admin":
             address = Request("GET", CLUSTER["nodes"][0][port]).address
-            with socket.create_connection(address, 120) as slow, self.assertRaises(ConnectionError):
+            with connect(address) as slow, self.assertRaises(ConnectionError):
                 slow.sendall(b"GET / HTTP/1.1\r\nName: ")
                 for _ in range(1200):
                     slow.sendall(b"v")

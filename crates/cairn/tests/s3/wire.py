@@ -3,10 +3,12 @@
 Their heads are signed by botocore, so that no mistake can be shared with the server.
 """
 
+import contextlib
 import hashlib
 import http.client
 import re
 import socket
+import ssl
 import zlib
 from urllib.parse import urlsplit
 
@@ -26,6 +28,41 @@ def sha256(body):
 
 def crc32(body):
     return b64(zlib.crc32(body).to_bytes(4, "big"))
+
+
+@contextlib.contextmanager
+def eof_as_reset():
+    try:
+        yield
+    except (ssl.SSLEOFError, ssl.SSLZeroReturnError) as error:
+        raise ConnectionResetError from error
+
+
+class Secured(ssl.SSLSocket):
+    """Acts like a plain socket, so that a test can run both ways. A peek gives encrypted bytes."""
+
+    do_handshake = eof_as_reset()(ssl.SSLSocket.do_handshake)
+    send = eof_as_reset()(ssl.SSLSocket.send)
+    shutdown = socket.socket.shutdown
+
+    def recv(self, size, flags=0):
+        return socket.socket.recv(self, size, flags) if flags else super().recv(size)
+
+
+TLS = None
+if AUTHORITY := CLUSTER.get("authority_file"):
+    TLS = ssl.create_default_context(cafile=AUTHORITY)
+    # In 1.3 tickets follow the handshake, and would pass for the beginning of an answer.
+    TLS.sslsocket_class, TLS.maximum_version = Secured, ssl.TLSVersion.TLSv1_2
+
+
+def secure(connection, address):
+    """Adds TLS if the cluster has it."""
+    return TLS.wrap_socket(connection, server_hostname=address[0]) if TLS else connection
+
+
+def connect(address, source=None):
+    return secure(socket.create_connection(address, 120, source and (source, 0)), address)
 
 
 class Answer:
@@ -58,7 +95,7 @@ class Request:
 
     def begin(self, body_bytes=None):
         """Sends the head and that much of the body, and returns the connection."""
-        connection = socket.create_connection(self.address, timeout=120)
+        connection = connect(self.address)
         connection.sendall(self.head())
         connection.sendall(self.body[:body_bytes])
         return connection

@@ -127,11 +127,16 @@ impl Connection {
         self.began_us.store(NOT_BEGUN, Relaxed);
     }
 
-    /// Notes that what comes next is another head.
+    /// Notes that the present request has its answer.
     pub(crate) fn answered(&self) {
+        self.await_head();
+        self.restart_clock();
+    }
+
+    /// Notes that what comes next is a head.
+    pub(super) fn await_head(&self) {
         self.is_admitted.store(false, Relaxed);
         self.head_bytes.store(0, Relaxed);
-        self.restart_clock();
     }
 
     pub(super) fn received(&self, bytes: usize) {

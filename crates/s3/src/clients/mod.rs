@@ -9,6 +9,7 @@ mod charge;
 mod connection;
 mod eviction;
 mod socket;
+mod transport;
 mod work;
 
 use std::collections::HashMap;
@@ -30,7 +31,7 @@ use tokio::time::Instant;
 pub use self::charge::{Charge, out_of_memory};
 pub use self::connection::Connection;
 use self::eviction::Holding;
-pub use self::socket::{Peer, Socket};
+pub use self::socket::{Meter, Socket};
 use self::work::Work;
 
 /// The most that a connection buffers in each direction.

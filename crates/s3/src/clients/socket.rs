@@ -1,22 +1,31 @@
 //! A socket that keeps its [`Connection`]'s account, and fails once that is evicted.
+//!
+//! The account is kept above TLS, by what HTTP is told, so every limit is the same with it and without.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::mem;
 use std::pin::{Pin, pin};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::BufMut;
+use futures::FutureExt;
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::retry_on_intr;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 
 use cairn_cluster::Share;
 
 use super::connection::FREE_HEAD_BYTES;
+use super::transport::{Counted, Io, Transport};
 use super::{BUFFER_BYTES, Charge, Connection, Resource};
+
+const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
 #[derive(Clone, Copy)]
 enum Direction {
@@ -24,17 +33,13 @@ enum Direction {
     Out,
 }
 
-/// It must stay with one task. Dropping it closes the account.
-pub struct Socket {
-    /// Shared with its [`Peer`].
-    stream: Arc<Mutex<TcpStream>>,
+/// Enters reads and writes in a connection's account. It must stay with one task. Dropping it closes
+/// the account.
+pub struct Meter {
     connection: Arc<Connection>,
     /// By [`Direction`]: whether the last attempt found the client not ready.
     is_blocked: [bool; 2],
     knows_task: bool,
-    /// The size of a read buffer. There are two: one is filled while the other is being copied.
-    buffer_bytes: usize,
-    buffers: Charge,
     /// How much more it may send once it has been evicted.
     last_word_bytes: usize,
     /// Whether what it reads is thrown away.
@@ -42,14 +47,11 @@ pub struct Socket {
     _place: Share,
 }
 
-impl Socket {
-    pub fn new(stream: TcpStream, connection: Arc<Connection>) -> Self {
+impl Meter {
+    pub fn new(connection: Arc<Connection>) -> Self {
         let mut place = connection.clients.pool(Resource::Connections).budget.share();
         place.resize(1);
         Self {
-            stream: Arc::new(stream.into()),
-            buffer_bytes: FREE_HEAD_BYTES as usize,
-            buffers: Charge::new(&connection),
             last_word_bytes: FREE_HEAD_BYTES as usize,
             discards: false,
             connection,
@@ -59,30 +61,33 @@ impl Socket {
         }
     }
 
-    pub fn connection(&self) -> &Arc<Connection> {
-        &self.connection
-    }
-
-    pub fn peer(&self) -> Peer {
-        Peer(Arc::downgrade(&self.stream))
-    }
-
-    /// Reads until the client stops sending. That takes no memory for bodies, so call it only when
-    /// the buffers that were read into are gone.
-    pub async fn discard(&mut self) -> io::Result<u64> {
-        (self.discards, self.buffers) = (true, Charge::new(&self.connection));
-        self.connection.admit();
-        tokio::io::copy(self, &mut tokio::io::sink()).await
+    /// The handshake counts as a head.
+    async fn shake_hands(&mut self, tcp: TcpStream, tls: TlsAcceptor) -> io::Result<Transport> {
+        let connection = self.connection.clone();
+        let (mut accept, mut secured) = (tls.accept(Counted { tcp, received_bytes: 0 }), None);
+        let handshake = poll_fn(|context| {
+            self.attempt(Direction::In, context, |context| {
+                let outcome = accept.poll_unpin(context);
+                if let Some(counted) = accept.get_mut() {
+                    connection.received(mem::take(&mut counted.received_bytes));
+                }
+                secured = Some(Box::new(ready!(outcome)?));
+                Poll::Ready(Ok(0))
+            })
+        });
+        timeout(connection.clients.limits.stall, handshake).await??;
+        connection.await_head();
+        Ok(Transport::Tls(secured.expect("the handshake has ended")))
     }
 
     fn attempt(
         &mut self,
         direction: Direction,
         context: &mut Context<'_>,
-        io: impl FnOnce(Pin<&mut TcpStream>, &mut Context<'_>) -> Poll<io::Result<usize>>,
+        io: impl FnOnce(&mut Context<'_>) -> Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
         let connection = &self.connection;
-        if !std::mem::replace(&mut self.knows_task, true) {
+        if !mem::replace(&mut self.knows_task, true) {
             connection.task.register(context.waker());
         }
         let is_leaving = connection.is_evicted() && !self.discards;
@@ -90,7 +95,7 @@ impl Socket {
         if connection.is_cut_off() || (is_leaving && !may_answer) {
             return Poll::Ready(Err(no_room()));
         }
-        let outcome = io(Pin::new(&mut *self.stream.lock()), context);
+        let outcome = io(context);
         match outcome {
             Poll::Pending if is_leaving => return Poll::Ready(Err(no_room())),
             Poll::Ready(Ok(bytes)) if is_leaving => {
@@ -113,25 +118,108 @@ impl Socket {
     }
 }
 
+/// What HTTP reads from and writes to.
+pub struct Socket {
+    shared: Arc<Mutex<Shared>>,
+    /// The size of a read buffer. There are two: one is filled while the other is being copied.
+    buffer_bytes: usize,
+    buffers: Charge,
+    meter: Meter,
+}
+
+/// Between a [`Socket`] and its [`Peer`].
+struct Shared {
+    transport: Transport,
+    /// What is left to send of a `100 Continue`, and what to drop when that is done.
+    interim: Option<(&'static [u8], oneshot::Sender<()>)>,
+}
+
+impl Socket {
+    /// Returns once the handshake is over, if there is `tls`.
+    pub async fn open(
+        tcp: TcpStream,
+        mut meter: Meter,
+        tls: Option<TlsAcceptor>,
+    ) -> io::Result<Self> {
+        let transport = match tls {
+            None => Transport::Plain(tcp),
+            // Boxed, so that a plain connection does not carry the room for this.
+            Some(tls) => Box::pin(meter.shake_hands(tcp, tls)).await?,
+        };
+        Ok(Self {
+            shared: Arc::new(Shared { transport, interim: None }.into()),
+            buffer_bytes: FREE_HEAD_BYTES as usize,
+            buffers: Charge::new(&meter.connection),
+            meter,
+        })
+    }
+
+    pub fn connection(&self) -> &Arc<Connection> {
+        &self.meter.connection
+    }
+
+    pub fn peer(&self) -> Peer {
+        Peer(Arc::downgrade(&self.shared))
+    }
+
+    /// Reads until the client stops sending. That takes no memory for bodies, so call it only when
+    /// the buffers that were read into are gone.
+    pub async fn discard(&mut self) -> io::Result<u64> {
+        (self.meter.discards, self.buffers) = (true, Charge::new(self.connection()));
+        self.connection().admit();
+        tokio::io::copy(self, &mut tokio::io::sink()).await
+    }
+
+    fn attempt(
+        &mut self,
+        direction: Direction,
+        context: &mut Context<'_>,
+        io: impl FnOnce(Pin<&mut dyn Io>, &mut Context<'_>) -> Poll<io::Result<usize>>,
+    ) -> Poll<io::Result<usize>> {
+        self.meter
+            .attempt(direction, context, |context| io(self.shared.lock().transport.io(), context))
+    }
+
+    /// Sends what TLS has buffered. That is an attempt only if it has to wait: hyper flushes at every
+    /// turn, and a failure would drop the request that is running.
+    fn drain(
+        &mut self,
+        context: &mut Context<'_>,
+        io: impl FnOnce(Pin<&mut dyn Io>, &mut Context<'_>) -> Poll<io::Result<()>>,
+    ) -> Poll<io::Result<()>> {
+        let outcome = io(self.shared.lock().transport.io(), context);
+        if outcome.is_ready() && !self.meter.is_blocked[Direction::Out as usize] {
+            return outcome;
+        }
+        self.meter.attempt(Direction::Out, context, |_| outcome.map_ok(|()| 0)).map_ok(drop)
+    }
+}
+
 /// The other end of a [`Socket`].
 #[derive(Clone)]
-pub struct Peer(Weak<Mutex<TcpStream>>);
+pub struct Peer(Weak<Mutex<Shared>>);
 
 impl Peer {
-    /// Asks the kernel, which knows of a FIN or a reset even if it lies behind bytes that are unread.
+    /// Looks afresh each time.
     pub fn is_connected(&self) -> bool {
-        self.0.upgrade().is_some_and(|stream| {
-            let stream = stream.lock();
-            let mut ends = [PollFd::new(&*stream, PollFlags::RDHUP)];
-            retry_on_intr(|| poll(&mut ends, Some(&Timespec::default()))) == Ok(0)
-        })
+        self.0.upgrade().is_some_and(|it| matches!(it.lock().transport.has_hung_up(), Ok(false)))
+    }
+
+    /// Sends `100 Continue`. It goes with the next flush, and so follows all of the answer before.
+    pub async fn send_continue(&self) {
+        let (done, sent) = oneshot::channel();
+        match self.0.upgrade() {
+            Some(shared) => shared.lock().interim = Some((CONTINUE, done)),
+            None => return,
+        }
+        sent.await.ok();
     }
 
     /// Has TCP acknowledge the present request at once, and not with its answer. When a link heals,
     /// the peer sends the request again, and holds its FIN back until that is acknowledged.
     pub fn acknowledge(&self) {
-        if let Some(stream) = self.0.upgrade() {
-            socket2::SockRef::from(&*stream.lock()).set_tcp_quickack(true).ok();
+        if let Some(shared) = self.0.upgrade() {
+            socket2::SockRef::from(shared.lock().transport.tcp()).set_tcp_quickack(true).ok();
         }
     }
 }
@@ -140,7 +228,7 @@ fn no_room() -> io::Error {
     io::Error::other("it was closed to make room for others")
 }
 
-impl Drop for Socket {
+impl Drop for Meter {
     fn drop(&mut self) {
         self.connection.close();
     }
@@ -155,18 +243,18 @@ impl AsyncRead for Socket {
         // hyper doubles its buffer whenever a read fills it, so none may until that is charged.
         let most_bytes = self.buffer_bytes - 1;
         let mut room = (&mut *buffer).limit(most_bytes);
-        let read = self.attempt(Direction::In, context, |stream, context| {
-            pin!(stream.get_mut().read_buf(&mut room)).poll(context)
+        let read = self.attempt(Direction::In, context, |mut stream, context| {
+            pin!(stream.read_buf(&mut room)).poll(context)
         });
         let doubled_bytes = 2 * self.buffer_bytes;
         if matches!(read, Poll::Ready(Ok(bytes)) if bytes == most_bytes)
             && doubled_bytes <= BUFFER_BYTES
-            && !self.discards
-            && self.connection.is_admitted.load(Relaxed)
+            && !self.meter.discards
+            && self.connection().is_admitted.load(Relaxed)
             && self.buffers.for_buffers(2 * doubled_bytes as u64)
         {
             self.buffer_bytes = doubled_bytes;
-            self.connection.has_grown.store(true, Relaxed);
+            self.connection().has_grown.store(true, Relaxed);
         }
         read.map_ok(drop)
     }
@@ -192,14 +280,22 @@ impl AsyncWrite for Socket {
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.stream.lock().is_write_vectored()
+        true
     }
 
-    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream.lock()).poll_flush(context)
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut interim = self.shared.lock().interim.take();
+        while let Some((unsent @ [_, ..], _)) = &mut interim {
+            let Poll::Ready(bytes) = self.as_mut().poll_write(context, unsent)? else {
+                self.shared.lock().interim = interim;
+                return Poll::Pending;
+            };
+            *unsent = &unsent[bytes..];
+        }
+        self.drain(context, |stream, context| stream.poll_flush(context))
     }
 
-    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream.lock()).poll_shutdown(context)
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.drain(context, |stream, context| stream.poll_shutdown(context))
     }
 }

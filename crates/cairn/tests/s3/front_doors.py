@@ -1,0 +1,258 @@
+"""Real clients at $CAIRN_DOOR, which is a balancer or the first node, while that node fails.
+
+Under a fault any request may fail. What is judged is that nothing a client was told is false.
+"""
+
+import contextlib
+import fcntl
+import itertools
+import os
+import select
+import signal
+import socket
+import subprocess
+import threading
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import movers
+from botocore.exceptions import BotoCoreError, ClientError
+from long_copy import paused
+from support import CLUSTER, ENDPOINTS, KIB, MIB, BucketTest, client, client_without_retries, etag
+from wire import Answer, Request
+
+DOOR = os.environ["CAIRN_DOOR"]
+NODE = CLUSTER["nodes"][0]
+PORT: str = NODE["s3"].split("//")[1]
+DONE, REFUSED, UNKNOWN = "done", "refused", "unknown"
+
+
+def told(call: Callable[..., object], **arguments: object) -> str:
+    try:
+        call(**arguments)
+    except ClientError as error:
+        return REFUSED if error.response["ResponseMetadata"]["HTTPStatusCode"] < 500 else UNKNOWN
+    except BotoCoreError:
+        return UNKNOWN
+    return DONE
+
+
+def open_ends() -> dict[tuple[str, str], int]:
+    """By local and remote address, the unread bytes of each end at the node's S3 port that has not closed."""
+    command = ["ss", "-Htn", "state", "established", "state", "close-wait", f"( src {PORT} or dst {PORT} )"]
+    rows = map(str.split, subprocess.check_output(command, text=True).splitlines())
+    return {(row[3], row[4]): int(row[1]) for row in rows}
+
+
+def stuck() -> set[str]:
+    """The addresses from which the balancer has sent what the node has not read, and still waits."""
+    ends = open_ends()
+    return {remote for (local, remote), unread in ends.items() if local == PORT and unread and (remote, local) in ends}
+
+
+def is_answered(connection: socket.socket) -> bool:
+    return bool(select.select([connection], [], [], 0)[0])
+
+
+def is_whole() -> bool:
+    with contextlib.suppress(OSError):
+        return all(Request("GET", node["admin"] + "/health/whole").send().status == 200 for node in CLUSTER["nodes"])
+    return False
+
+
+class DoorTest(BucketTest):  # type: ignore[misc]
+    def held(self, key: str) -> bytes | None:
+        """What the key holds, by another node."""
+        found: list[bytes | None] = []
+
+        def read() -> None:
+            try:
+                found.append(self.read(key))
+            except self.second.exceptions.NoSuchKey:
+                found.append(None)
+
+        self.insist(read)
+        return found[0]
+
+    def insist(self, call: Callable[..., object], **arguments: object) -> None:
+        self.wait_for("a request to succeed", lambda: told(call, **arguments) == DONE)
+
+
+class WithNoFault(DoorTest):
+    def test_an_upload_is_not_given_the_status_of_an_empty_one_before_it(self) -> None:
+        door = client(DOOR)
+        door.put_object(**self.at("key"), Body=b"")
+        refusal = self.assert_fails("PreconditionFailed", door.put_object, **self.at("key"), Body=b"new", IfNoneMatch="*")
+        self.assertEqual(refusal["ResponseMetadata"]["HTTPStatusCode"], 412)
+
+    def test_the_request_after_a_refused_upload_is_not_taken_for_its_body(self) -> None:
+        door = client(DOOR)
+        for size in 200, MIB:
+            self.put("key")
+            self.assert_fails("NoSuchBucket", door.put_object, Bucket="no-such-bucket", Key="key", Body=bytes(size))
+            door.delete_object(**self.at("key"))
+            self.assertIsNone(self.held("key"))
+
+    def test_the_longest_heads_of_answers_get_through(self) -> None:
+        door, metadata, disposition = client(DOOR), {f"name{it}": "v" * 20 for it in range(70)}, "d" * 5000
+        door.put_object(**self.at("key"), Body=b"value", Metadata=metadata, ContentDisposition=disposition)
+        expected = {"Metadata": metadata, "ContentDisposition": disposition, "CacheControl": "c" * 7000}
+        for _ in ENDPOINTS:
+            self.assert_has(door.get_object(**self.at("key"), ResponseCacheControl="c" * 7000), expected)
+
+
+class PausedTest(DoorTest):
+    def send(self, request: Any) -> socket.socket:
+        """Returns once it has been answered, or has reached the paused node."""
+        before = stuck()
+        connection: socket.socket = self.enterContext(request.begin())
+        self.wait_for("the request to arrive", lambda: is_answered(connection) or stuck() - before)
+        return connection
+
+    def send_to_the_paused_node(self, request: Any) -> socket.socket:
+        for _ in range(12):
+            if not is_answered(connection := self.send(request)):
+                return connection
+        raise unittest.SkipTest("the balancer had already taken the node out")
+
+    def abandon(self, size: int) -> None:
+        key = f"abandoned-{size}"
+        put = Request("PUT", client(DOOR).generate_presigned_url("put_object", self.at(key)), bytes(size))
+        with paused([NODE]):
+            connection, (link,) = self.send_to_the_paused_node(put), stuck()
+            connection.shutdown(socket.SHUT_WR)
+            self.wait_for("the balancer to hang up", lambda: not stuck())
+            if select.select([connection], [], [], 0.5)[0]:
+                self.assertNotRegex(connection.recv(100), rb"^HTTP/1.1 5", "the balancer hung up only at its own timeout")
+            self.insist(self.second.put_object, **self.at(key), Body=b"later")
+        self.wait_for("the node to be done with it", lambda: (PORT, link) not in open_ends() and is_whole())
+        self.assertTrue(self.held(key) == b"later")
+
+
+class Abandoned(PausedTest):
+    def test_a_put_that_was_given_up_at_a_paused_node_undoes_no_later_one(self) -> None:
+        self.abandon(KIB)
+
+
+class Nginx(PausedTest):
+    def test_a_long_put_that_was_given_up_at_a_paused_node_undoes_no_later_one(self) -> None:
+        self.abandon(32 * MIB)
+
+    def test_a_paused_node_holds_up_one_read_which_another_node_then_answers(self) -> None:
+        self.put("key")
+        get = Request("GET", client(DOOR).generate_presigned_url("get_object", self.at("key")))
+        with paused([NODE]):
+            first = self.send_to_the_paused_node(get)
+            for _ in range(6):
+                self.send(get)
+                self.assertLessEqual(len(stuck()), 1)
+            self.assertIn("x-amz-request-id", Answer(first, "GET").headers)
+
+
+@dataclass
+class Write:
+    """One key's story: a put, and perhaps a delete, each sent once. Then perhaps a put through another node."""
+
+    body: bytes
+    put: str = UNKNOWN
+    delete: str | None = None
+    is_put_again: bool = False
+
+    def allows(self) -> list[bytes | None]:
+        if self.is_put_again:
+            return [b"again"]
+        if self.delete == DONE:
+            return [None]
+        return [self.body] if (self.put, self.delete) == (DONE, None) else [self.body, None]
+
+
+class KilledAndPaused(DoorTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.writes: dict[str, Write] = {}
+        self.numbers, self.ended = itertools.count(), threading.Event()
+
+    def write(self, door: Any) -> None:
+        """Each condition holds, so only a request that acts twice can be refused."""
+
+        def put(body: bytes, **arguments: object) -> None:
+            self.assertEqual(door.put_object(Body=body, **arguments).get("ETag"), etag(body))
+
+        while not self.ended.is_set():
+            number = next(self.numbers)
+            key, is_conditional = f"boto3/{number}", number % 2 == 0
+            write = self.writes[key] = Write(os.urandom([0, 100, 20 * KIB][number % 3]))
+            write.put = told(partial(put, write.body), **self.at(key), **({"IfNoneMatch": "*"} if is_conditional else {}))
+            if write.put == DONE and number % 5:
+                write.delete = UNKNOWN
+                write.delete = told(door.delete_object, **self.at(key), **({"IfMatch": etag(write.body)} if is_conditional else {}))
+
+    def move(self, mover: movers.Mover) -> dict[str, bytes]:
+        """Moves folders into the bucket until the end. Gives the files that it destroyed or claims to have moved."""
+        moved: dict[str, bytes] = {}
+        while not (self.ended.is_set() and moved):
+            folder = Path.home() / f"{mover.__name__}-{next(self.numbers)}"
+            folder.mkdir()
+            files = {f"{it:02}": os.urandom(it % 2 * 20 * KIB) for it in range(40)}
+            for name, body in files.items():
+                (folder / name).write_bytes(body)
+            was_last = self.ended.is_set()
+            status = mover(DOOR, str(folder), f"s3://{self.bucket}/{folder.name}").wait()
+            moved |= {f"{folder.name}/{name}": body for name, body in files.items() if status == 0 or not (folder / name).exists()}
+            self.assertTrue(moved or not was_last, f"{mover.__name__} moves nothing")
+        return moved
+
+    def await_progress(self) -> None:
+        def acknowledged() -> int:
+            return sum(write.put == DONE for write in list(self.writes.values()))
+
+        before = acknowledged()
+        self.wait_for("puts to be acknowledged", lambda: acknowledged() > before + 100)
+
+    def put_again_what_is_being_deleted(self) -> None:
+        """A delete that is seen to have acted must not act again."""
+        for key, write in list(self.writes.items()):
+            if write.delete == UNKNOWN and self.held(key) is None:
+                self.insist(self.second.put_object, **self.at(key), Body=b"again")
+                write.is_put_again = True
+
+    def break_the_node(self, kills: bool) -> None:
+        pid_file = Path(NODE["pid_file"])
+        with contextlib.suppress(ProcessLookupError), paused([NODE]):
+            self.put_again_what_is_being_deleted()
+            self.insist(self.second.put_object, **self.at("without the first node"), Body=b"")
+            if kills:
+                os.kill(int(pid_file.read_text()), signal.SIGKILL)
+        if kills:
+            with pid_file.with_name("lock").open() as lock:
+                fcntl.flock(lock, fcntl.LOCK_SH)
+            with pid_file.with_name("log").open("a") as log:
+                node = subprocess.Popen(NODE["command"], stdout=log, stderr=log)
+            self.addCleanup(node.wait)
+            self.addCleanup(node.kill)
+            pid_file.write_text(str(node.pid))
+        self.wait_for("the cluster to be whole", is_whole)
+
+    def test_each_key_holds_what_its_client_was_told(self) -> None:
+        doors = [client_without_retries(DOOR) for _ in range(12)]
+        with ThreadPoolExecutor(len(doors) + 2) as pool:
+            writers, moves = pool.map(self.write, doors), pool.map(self.move, [movers.aws, movers.rclone])
+            try:
+                for kills in False, True, True:
+                    self.await_progress()
+                    self.break_the_node(kills)
+                self.await_progress()
+            finally:
+                self.ended.set()
+            list(writers)
+            for moved in moves:
+                self.assertEqual([key for key, body in moved.items() if self.held(key) != body], [], "these files are lost")
+        for key, write in self.writes.items():
+            story = f"{key}: put {write.put}, delete {write.delete}, put again: {write.is_put_again}"
+            self.assertNotIn(REFUSED, (write.put, write.delete), story)
+            self.assertTrue(self.held(key) in write.allows(), story)

@@ -1,0 +1,49 @@
+//! What real clients are told while nodes fail: through the balancers of `deploy/`, and over TLS.
+
+use std::ffi::OsString;
+
+use cairn_xtask::debian;
+use cairn_xtask::python::Client;
+
+use crate::harness::{Balancer, Cluster};
+use crate::{cluster, run_with};
+
+fn path() -> (&'static str, OsString) {
+    debian::install().unwrap();
+    let s3cmd = Client::S3cmd.programs().unwrap();
+    ("PATH", format!("{}:{}", s3cmd.display(), debian::search_path()).into())
+}
+
+/// A cluster and a balancer each, since both remember the faults before.
+fn through(start: fn(&Cluster) -> Balancer, classes: &[&str]) {
+    for class in ["WithNoFault", "Abandoned", "KilledAndPaused"].iter().chain(classes) {
+        let cluster = cluster(&[]);
+        let balancer = start(&cluster);
+        let door = ("CAIRN_DOOR", balancer.url.as_str().into());
+        run_with(&format!("front_doors.{class}"), &cluster, &[path(), door]);
+    }
+}
+
+#[test]
+fn clients_are_told_the_truth_through_haproxy() {
+    through(Balancer::haproxy, &[]);
+}
+
+#[test]
+fn clients_are_told_the_truth_through_nginx() {
+    through(Balancer::nginx, &["Nginx"]);
+}
+
+#[test]
+fn clients_are_told_the_truth_over_tls() {
+    for class in ["WithNoFault", "KilledAndPaused"] {
+        let cluster = cluster(&["--tls"]);
+        let door = ("CAIRN_DOOR", cluster.manifest.nodes[0].s3.as_str().into());
+        run_with(&format!("front_doors.{class}"), &cluster, &[path(), door]);
+    }
+}
+
+#[test]
+fn no_move_loses_its_object_when_its_copy_fails_late() {
+    run_with("late_failures.Moves", &cluster(&["--set", "s3.stall_timeout_s=4"]), &[path()]);
+}
