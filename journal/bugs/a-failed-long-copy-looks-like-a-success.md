@@ -24,4 +24,4 @@ A second tester paused two nodes during renames by deltalake, obstore, pyarrow a
 
 ## Cost
 
-One more read for a conditional copy. A client that looks at nothing but the status is still misled, as it is by Amazon's S3.
+One more read for a conditional copy. A client that looks at nothing but the status is still misled, as it is by Amazon's S3. So was `mc`, [until later](mc-takes-a-late-error-for-a-result.md).

@@ -47,8 +47,8 @@ delays its acknowledgement to send it with the answer. So a write is now acknowl
 
 ## What is left
 
-The node may have the request and not the hang-up. The FIN is lost or late, as when a cut link heals and the client is further away than the other nodes. Or a proxy answers 504 and keeps its connection open,
-or ends only the TLS session. The write can then replace one that began after its client gave up. Test: `known_issue_a_write_whose_hang_up_has_not_arrived_undoes_a_later_one`.
+The node may have the request and not the hang-up. The FIN is lost or late, as when a cut link heals and the client is further away than the other nodes. Or a proxy answers 504 and keeps its connection open.
+([The end of a TLS session](a-tls-hang-up-is-not-seen.md) has since been mended.) The write can then replace one that began after its client gave up. Test: `known_issue_a_write_whose_hang_up_has_not_arrived_undoes_a_later_one`.
 
 No node can prevent that. Take two runs. In one, a client sends a delete, gives up, and then puts the key. In the other, the delete is slow and its client waits, while a second client with the same access key puts.
 Until the FIN arrives, every node receives the same bytes at the same times in both. So a node that refuses the delete in the first refuses it in the second, and no wait is long enough, as a FIN can be later still.

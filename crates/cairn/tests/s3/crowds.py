@@ -43,14 +43,16 @@ class Crowds(BucketTest):
                 self.assertEqual(status_of(request, bystander), status)
 
     def test_a_request_that_the_node_is_working_on_is_not_cut_off(self):
-        put, other = Signed("PUT", f"/{self.bucket}/key", headers={"Expect": "100-continue"}), Signed("GET", f"/{self.bucket}?max-keys=x")
+        put = Signed("PUT", f"/{self.bucket}/key", b"value", {"Expect": "100-continue"})
+        other = Signed("GET", f"/{self.bucket}?max-keys=x")
         with contextlib.ExitStack() as open_ones:
             running, *idle = [open_ones.enter_context(connect(put.address, "127.0.0.4")) for _ in range(10)]
             # With the same key, so that only the time waited sets them apart.
             for connection in running, *idle:
                 self.assertEqual(status_of(other, connection), 400)
             with without_a_quorum():
-                running.sendall(put.head())
+                running.sendall(put.head() + put.body)
+                # This shows that the node has read it.
                 self.assertEqual(running.recv(25), b"HTTP/1.1 100 Continue\r\n\r\n")
                 for _ in range(100):
                     status_of(other, open_ones.enter_context(connect(put.address, "127.0.0.4")))

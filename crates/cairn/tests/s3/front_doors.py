@@ -4,7 +4,6 @@ Under a fault any request may fail. What is judged is that nothing a client was 
 """
 
 import contextlib
-import fcntl
 import itertools
 import os
 import select
@@ -12,8 +11,8 @@ import signal
 import socket
 import subprocess
 import threading
-import unittest
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import partial
@@ -28,6 +27,7 @@ from wire import Answer, Request
 
 DOOR = os.environ["CAIRN_DOOR"]
 NODE = CLUSTER["nodes"][0]
+PID_FILE = Path(NODE["pid_file"])
 PORT: str = NODE["s3"].split("//")[1]
 DONE, REFUSED, UNKNOWN = "done", "refused", "unknown"
 
@@ -59,6 +59,14 @@ def is_answered(connection: socket.socket) -> bool:
     return bool(select.select([connection], [], [], 0)[0])
 
 
+def kill_the_node() -> None:
+    """Returns once all its threads have ended."""
+    process = os.pidfd_open(int(PID_FILE.read_text()))
+    signal.pidfd_send_signal(process, signal.SIGKILL)
+    select.select([process], [], [])
+    os.close(process)
+
+
 def is_whole() -> bool:
     with contextlib.suppress(OSError):
         return all(Request("GET", node["admin"] + "/health/whole").send().status == 200 for node in CLUSTER["nodes"])
@@ -87,8 +95,10 @@ class WithNoFault(DoorTest):
     def test_an_upload_is_not_given_the_status_of_an_empty_one_before_it(self) -> None:
         door = client(DOOR)
         door.put_object(**self.at("key"), Body=b"")
-        refusal = self.assert_fails("PreconditionFailed", door.put_object, **self.at("key"), Body=b"new", IfNoneMatch="*")
-        self.assertEqual(refusal["ResponseMetadata"]["HTTPStatusCode"], 412)
+        self.assertEqual(door.put_object(**self.at("key"), Body=b"new").get("ETag"), etag(b"new"))
+        # Only some releases of botocore go wrong without this.
+        with Request("PUT", door.generate_presigned_url("put_object", self.at("key")), headers={"Expect": "100-continue"}).begin() as empty:
+            self.assertEqual(empty.recv(21), b"HTTP/1.1 100 Continue")
 
     def test_the_request_after_a_refused_upload_is_not_taken_for_its_body(self) -> None:
         door = client(DOOR)
@@ -114,17 +124,24 @@ class PausedTest(DoorTest):
         self.wait_for("the request to arrive", lambda: is_answered(connection) or stuck() - before)
         return connection
 
-    def send_to_the_paused_node(self, request: Any) -> socket.socket:
-        for _ in range(12):
-            if not is_answered(connection := self.send(request)):
-                return connection
-        raise unittest.SkipTest("the balancer had already taken the node out")
+    @contextlib.contextmanager
+    def at_the_paused_node(self, request: Any) -> Iterator[socket.socket]:
+        """Repeats the request until it lies there. If the balancer takes the node out first, that is paused anew."""
+        for _ in range(30):
+            with paused([NODE]):
+                for _ in range(6):
+                    if not is_answered(connection := self.send(request)):
+                        yield connection
+                        return
+                    self.assertIn("x-amz-request-id", Answer(connection, request.method).headers, "no node has answered")
+            time.sleep(3)
+        self.fail("no request reached the node")
 
     def abandon(self, size: int) -> None:
         key = f"abandoned-{size}"
         put = Request("PUT", client(DOOR).generate_presigned_url("put_object", self.at(key)), bytes(size))
-        with paused([NODE]):
-            connection, (link,) = self.send_to_the_paused_node(put), stuck()
+        with self.at_the_paused_node(put) as connection:
+            (link,) = stuck()
             connection.shutdown(socket.SHUT_WR)
             self.wait_for("the balancer to hang up", lambda: not stuck())
             if select.select([connection], [], [], 0.5)[0]:
@@ -139,15 +156,26 @@ class Abandoned(PausedTest):
         self.abandon(KIB)
 
 
-class Nginx(PausedTest):
+class Unanswered(PausedTest):
+    def test_a_delete_that_reached_a_node_is_sent_to_no_other_when_that_dies(self) -> None:
+        delete = Request("DELETE", client(DOOR).generate_presigned_url("delete_object", self.at("key")))
+        with self.at_the_paused_node(delete) as connection:
+            self.insist(self.second.put_object, **self.at("key"), Body=b"later")
+            kill_the_node()
+        self.assertGreaterEqual(Answer(connection, "DELETE").status, 500)
+        self.assertEqual(self.held("key"), b"later")
+
+
+class AbandonedLong(PausedTest):
     def test_a_long_put_that_was_given_up_at_a_paused_node_undoes_no_later_one(self) -> None:
         self.abandon(32 * MIB)
 
+
+class WithNoHealthCheck(PausedTest):
     def test_a_paused_node_holds_up_one_read_which_another_node_then_answers(self) -> None:
         self.put("key")
         get = Request("GET", client(DOOR).generate_presigned_url("get_object", self.at("key")))
-        with paused([NODE]):
-            first = self.send_to_the_paused_node(get)
+        with self.at_the_paused_node(get) as first:
             for _ in range(6):
                 self.send(get)
                 self.assertLessEqual(len(stuck()), 1)
@@ -164,11 +192,12 @@ class Write:
     is_put_again: bool = False
 
     def allows(self) -> list[bytes | None]:
+        """What the key may hold. A request that was refused has done nothing."""
         if self.is_put_again:
-            return [b"again"]
-        if self.delete == DONE:
+            return [] if self.delete == REFUSED else [b"again"]
+        if self.put == REFUSED or self.delete == DONE:
             return [None]
-        return [self.body] if (self.put, self.delete) == (DONE, None) else [self.body, None]
+        return [self.body, None] if UNKNOWN in (self.put, self.delete) else [self.body]
 
 
 class KilledAndPaused(DoorTest):
@@ -178,7 +207,7 @@ class KilledAndPaused(DoorTest):
         self.numbers, self.ended = itertools.count(), threading.Event()
 
     def write(self, door: Any) -> None:
-        """Each condition holds, so only a request that acts twice can be refused."""
+        """Half have a condition, by which a request that is sent twice is refused though it has acted."""
 
         def put(body: bytes, **arguments: object) -> None:
             self.assertEqual(door.put_object(Body=body, **arguments).get("ETag"), etag(body))
@@ -222,20 +251,17 @@ class KilledAndPaused(DoorTest):
                 write.is_put_again = True
 
     def break_the_node(self, kills: bool) -> None:
-        pid_file = Path(NODE["pid_file"])
-        with contextlib.suppress(ProcessLookupError), paused([NODE]):
+        with paused([NODE]):
             self.put_again_what_is_being_deleted()
             self.insist(self.second.put_object, **self.at("without the first node"), Body=b"")
             if kills:
-                os.kill(int(pid_file.read_text()), signal.SIGKILL)
+                kill_the_node()
         if kills:
-            with pid_file.with_name("lock").open() as lock:
-                fcntl.flock(lock, fcntl.LOCK_SH)
-            with pid_file.with_name("log").open("a") as log:
+            with PID_FILE.with_name("log").open("a") as log:
                 node = subprocess.Popen(NODE["command"], stdout=log, stderr=log)
             self.addCleanup(node.wait)
             self.addCleanup(node.kill)
-            pid_file.write_text(str(node.pid))
+            PID_FILE.write_text(str(node.pid))
         self.wait_for("the cluster to be whole", is_whole)
 
     def test_each_key_holds_what_its_client_was_told(self) -> None:
@@ -254,5 +280,4 @@ class KilledAndPaused(DoorTest):
                 self.assertEqual([key for key, body in moved.items() if self.held(key) != body], [], "these files are lost")
         for key, write in self.writes.items():
             story = f"{key}: put {write.put}, delete {write.delete}, put again: {write.is_put_again}"
-            self.assertNotIn(REFUSED, (write.put, write.delete), story)
             self.assertTrue(self.held(key) in write.allows(), story)

@@ -16,7 +16,8 @@ fn path() -> (&'static str, OsString) {
 
 /// A cluster and a balancer each, since both remember the faults before.
 fn through(start: fn(&Cluster) -> Balancer, classes: &[&str]) {
-    for class in ["WithNoFault", "Abandoned", "KilledAndPaused"].iter().chain(classes) {
+    for class in ["WithNoFault", "Abandoned", "Unanswered", "KilledAndPaused"].iter().chain(classes)
+    {
         let cluster = cluster(&[]);
         let balancer = start(&cluster);
         let door = ("CAIRN_DOOR", balancer.url.as_str().into());
@@ -31,7 +32,7 @@ fn clients_are_told_the_truth_through_haproxy() {
 
 #[test]
 fn clients_are_told_the_truth_through_nginx() {
-    through(Balancer::nginx, &["Nginx"]);
+    through(Balancer::nginx, &["AbandonedLong", "WithNoHealthCheck"]);
 }
 
 #[test]
@@ -45,5 +46,8 @@ fn clients_are_told_the_truth_over_tls() {
 
 #[test]
 fn no_move_loses_its_object_when_its_copy_fails_late() {
-    run_with("late_failures.Moves", &cluster(&["--set", "s3.stall_timeout_s=4"]), &[path()]);
+    for mover in ["the_aws_cli", "rclone", "s3cmd"] {
+        let cluster = cluster(&["--set", "s3.stall_timeout_s=4"]);
+        run_with(&format!("late_failures.Moves.test_{mover}"), &cluster, &[path()]);
+    }
 }
