@@ -1,6 +1,6 @@
 # Behind nginx, one paused node stops all clients for a minute
 
-Kind: hang. Status: fixed. Found by: the review of commit fa590a3d.
+Kind: hang or crash. Status: fixed. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
