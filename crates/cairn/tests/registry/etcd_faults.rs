@@ -381,7 +381,7 @@ async fn a_controller_is_elected_though_its_key_was_copied_without_a_lease() {
     let etcd = EtcdCluster::start();
     let registry = client(&etcd);
     founded(&*registry).await;
-    etcd.put("/cairn/controller", "\u{1}");
+    etcd.put("/cairn/1/controller", "\u{1}");
     for node in [2, 1] {
         let holder = patiently(async || registry.campaign(NodeId(node), DEADLINE).await).await.0;
         assert_eq!(holder, Ok(NodeId(2)));

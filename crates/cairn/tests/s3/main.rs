@@ -219,6 +219,14 @@ fn a_write_whose_sender_has_hung_up_undoes_no_later_one() {
 }
 
 #[test]
+fn a_batch_of_which_every_delete_fails_does_not_get_200() {
+    run(
+        "long_copy.LongCopy.test_a_batch_of_which_every_delete_fails_does_not_get_200",
+        &cluster(&[]),
+    );
+}
+
+#[test]
 fn the_end_of_a_tls_session_is_a_hang_up() {
     for class in ["CloseNotify", "CloseNotifyBehindAnotherRequest"] {
         run(&format!("hang_ups.{class}.test_every_kind_of_write"), &cluster(&["--tls"]));
