@@ -111,10 +111,12 @@ impl Proposer<'_> {
     /// A claim from before a rebuild may have been finished, and its value deleted. A witness to that
     /// need not have seen the claim until the doubt is accepted, and could not dispute a new commit.
     fn may_yet_be_disputed(&self, claim: &Claim) -> Result<bool, Error> {
-        let node = &self.coordinator.node;
-        let rebuilt_at = node.peek_map().rebuilt_at();
+        let (route, map) = (self.coordinator.node.route(self.key)?, self.coordinator.node.map());
+        let rebuilt_at = map.rebuilt_at();
         let is_old = claim.write.as_ref().is_some_and(|it| it.version.born_in() < rebuilt_at.0);
-        Ok(is_old && node.route(self.key)?.doubt.is_some())
+        // Not a bucket's own doubt, which never ends. All in it is read as possibly stale anyway.
+        let awaits_operator = map.partition(route.partition).is_some_and(|it| it.doubt.is_some());
+        Ok(is_old && route.doubt.is_some() && awaits_operator)
     }
 
     /// A claim that was lost in a partition's doubt was on a value that is doubted too.

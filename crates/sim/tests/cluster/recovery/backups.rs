@@ -353,3 +353,34 @@ fn a_disk_that_is_taken_back_is_no_longer_draining_and_takes_the_seats_of_its_su
     };
     campaign(12).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
 }
+
+#[test]
+fn a_bucket_that_comes_back_with_a_half_done_delete_can_be_emptied_after_a_rebuild() {
+    let with_versions = |layout: &mut Layout| layout.has_versions = true;
+    holds_with(with_versions, async |stage| {
+        let bucket =
+            stage.client(WRITER).find_or_create_bucket("albums").await.expect("all is well");
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        client.set_versioning(cairn_map::Versioning::Enabled).await.expect("all is well");
+        client.put(KEY, 100).await.expect("all is well");
+        let id = *client.known_ids(KEY).last().expect("it was just told");
+        let version = key::register(&key::object(&bucket, KEY).expect("it is short"), id);
+        let commit = format!("Commit {{ key: {version:?}");
+        let tombstones = stage.network.hold(move |it: &Message| (it.text)().starts_with(&commit));
+        let delete = client.delete_version(KEY, id);
+        stage.until_caught(&tombstones, 3).await?;
+        let backup = MEMBERS.map(|node| stage.snapshot(node));
+        tombstones.release();
+        delete.await.expect("all is well");
+        client.remove_bucket().await.expect("it is empty");
+        crate::buckets::catalogs::Backup::of(&stage).await.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        stage.let_reports_pass().await;
+
+        restore(&stage, backup).await;
+        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+        accept_once_nothing_else_is_wrong(&stage).await?;
+        assert!(stage.map().bucket(bucket.id).is_some_and(|it| it.in_doubt));
+        until_nothing(async || Some(client.delete_version(KEY, id).await.err()?.to_string())).await
+    });
+}
