@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::key::{self, Parsed};
+use cairn_cluster::notes::{CatalogPiece, Note};
 use cairn_cluster::{ObjectInfo, Position, VersionId};
-use cairn_map::BucketId;
+use cairn_map::{BucketId, CatalogEntry, Setting, Versioning};
 use cairn_model::versions::{self as model, Content, Id, Mode, Outcome};
 use cairn_store::Key;
 use parking_lot::Mutex;
@@ -21,7 +22,7 @@ use super::history::time;
 use super::limits::{Limits, Write};
 use crate::Violation;
 use crate::cluster::machinery::{Contents, Drive, executor, trace};
-use crate::cluster::{Value, World};
+use crate::cluster::{Machine, Value, World};
 
 /// A version's position, which prints more briefly.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -221,12 +222,11 @@ fn check_across_lost_modes(
 ) -> Result<(), model::Violation<Rank>> {
     while let Err(violation) = check_within_limits(world, null, &history) {
         let is_lost = |it: &&mut model::Operation<Rank>| {
-            matches!((&it.action, it.outcome), (Request::SetMode(_), Outcome::Done(_)))
-                && has_all_gone_back(
-                    world,
-                    time(it.start),
-                    time(violation.at.min(world.history.tick())),
-                )
+            let (Request::SetMode(mode), Outcome::Done(_)) = (&it.action, it.outcome) else {
+                return false;
+            };
+            let until = time(violation.at.min(world.history.tick()));
+            has_all_gone_back(world, time(it.start), until, |key| is_record_of(*mode, null, key))
         };
         let Some(change) = history.operations.iter_mut().rfind(is_lost) else {
             return Err(violation);
@@ -241,7 +241,23 @@ fn check_across_lost_modes(
 
 /// Whether, between two times, the registry was lost, and each drive has died or lost all that it had
 /// flushed since the first. One that was blank or not yet added until that loss had nothing to lose.
-fn has_all_gone_back(world: &World, since: Duration, until: Duration) -> bool {
+/// Nor had one whose node was down from the first time until that loss, if it has flushed no key since
+/// that `is_record` of the change.
+fn has_all_gone_back(
+    world: &World,
+    since: Duration,
+    until: Duration,
+    is_record: impl Fn(&Key) -> bool,
+) -> bool {
+    let was_never_told = |machine: &Machine, drive: &Drive| {
+        let next_start = machine.starts().into_iter().find(|it| it.at > since);
+        let records = |it: &Contents| {
+            BTreeSet::from_iter(it.in_use().entries.keys().filter(|it| is_record(it)).cloned())
+        };
+        let states = drive.between(since, until);
+        next_start.is_some_and(|it| it.down_since < since && world.registry.was_lost(since, it.at))
+            && states[1..].iter().all(|it| records(it).is_subset(&records(&states[0])))
+    };
     let has_gone_back = |drive: &Drive| {
         let states = drive.between(since, until);
         let flushes = |it: &Contents| it.outline().opened.map(|it| it.flush_count);
@@ -251,7 +267,21 @@ fn has_all_gone_back(world: &World, since: Duration, until: Duration) -> bool {
     };
     since < until
         && world.registry.was_lost(since, until)
-        && world.drives().all(|(machine, drive)| machine.is_dead() || has_gone_back(&drive))
+        && world.drives().all(|(machine, drive)| {
+            machine.is_dead() || has_gone_back(&drive) || was_never_told(&machine, &drive)
+        })
+}
+
+/// Whether `key` is the entry of a disk's catalog that has `mode` for the bucket of `null`.
+fn is_record_of(mode: Mode, null: &Key, key: &Key) -> bool {
+    let name = key.strip_prefix(&CatalogPiece::key(&Key::new())[..]);
+    let Some(Ok(CatalogEntry::Kept { bucket, setting: Setting::Versioning(kept), .. })) =
+        name.map(postcard::from_bytes)
+    else {
+        return false;
+    };
+    Parsed::of(null).is_some_and(|it| it.bucket == bucket)
+        && (kept == Versioning::Enabled) == (mode == Mode::Enabled)
 }
 
 /// It is dear to look into a version's past, so only those are looked into that a violation names.

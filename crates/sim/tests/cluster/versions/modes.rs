@@ -3,9 +3,10 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use cairn_sim::cluster::Cut;
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Crash, Cut, Excuse};
 use cairn_store::Key;
 use futures::future::{Either, join_all, select};
 
@@ -125,5 +126,44 @@ fn nor_does_it_serve_the_null_version_if_the_enabling_was_never_answered() {
         assert_ne!(newer.id, VersionId::Null);
         backup.rebuild(&stage).await?;
         stage.until_current(Ok(Some(newer.value))).await
+    });
+}
+
+/// Versioning is enabled, and then all but the drive of `C` goes back to before that.
+async fn put_after_all_but_one_drive_went_back(
+    stage: &Stage,
+    was_down: bool,
+) -> Result<Kept, Violation> {
+    let backup = Backup::of(stage).await;
+    let images = [A, B].map(|node| (node, stage.snapshot(node)));
+    if was_down {
+        stage.machine(C).crash(Crash::Process);
+        sleep(ms(1)).await;
+    }
+    stage.set_mode(Versioning::Enabled).await;
+    sleep(ms(200)).await;
+    images.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+    backup.rebuild(stage).await?;
+    stage.until_whole().await?;
+    Ok(stage.add().await)
+}
+
+#[test]
+fn a_mode_is_forgotten_only_if_every_drive_that_flushed_it_goes_back() {
+    for was_down in [false, true] {
+        let counters = holds_with(with_versions, async move |stage| {
+            let put = put_after_all_but_one_drive_went_back(&stage, was_down).await?;
+            assert_eq!(put.id == VersionId::Null, was_down);
+            Ok(())
+        });
+        assert_eq!(counters.get(Excuse::LostWithoutRecord.counter()) > 0, was_down);
+    }
+}
+
+/// The oracle's excuse for that must not cover a drive that has the mode and is not listened to.
+#[test]
+fn a_mode_that_one_drive_still_has_is_not_excused() {
+    holds_with_and_thanks_to(with_versions, Rule::Catalogs, async |stage| {
+        put_after_all_but_one_drive_went_back(&stage, false).await.map(drop)
     });
 }

@@ -64,6 +64,15 @@ fn a_conditional_put_that_meets_a_change_of_mode_lands_on_no_value_that_it_has_n
     Campaign::new(449_225_397_457_018, 1).run(run).expect_no_violation();
 }
 
+/// In one a mode is lost with every drive that had it. In the other a bucket comes back with a claim.
+#[test]
+fn restores_that_once_failed_pass() {
+    for (seed, has_locks) in [(507_134_636_526_094, false), (507_134_636_529_174, false)] {
+        let run = move |run| simulate_restore(Run { has_versions: true, has_locks, ..run });
+        Campaign::new(seed, 1).run(run).expect_no_violation();
+    }
+}
+
 #[test]
 fn an_old_claim_to_delete_the_null_version_writes_nothing_beneath_a_dropped_tombstone() {
     let run = |run| simulate(Run { has_versions: true, ..run });
