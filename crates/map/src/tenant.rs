@@ -150,7 +150,8 @@ impl PrefixRight {
         self.prefixes.iter().any(|prefix| name.starts_with(prefix))
     }
 
-    pub(crate) fn includes(&self, other: &Self) -> bool {
+    /// Whether it allows all that `other` does.
+    pub fn includes(&self, other: &Self) -> bool {
         self.right >= other.right && other.prefixes.iter().all(|prefix| self.covers(prefix))
     }
 }

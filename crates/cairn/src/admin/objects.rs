@@ -127,10 +127,13 @@ async fn list(
         modified_ms: info.attributes.modified_ms,
         key,
     });
-    let versioning = match bucket.settings.versioning {
-        Versioning::Off => "off",
-        Versioning::Enabled => "enabled",
-        Versioning::Suspended => "suspended",
+    let in_force = coordinator.bucket_in_force(bucket.id).await;
+    let versioning = match in_force.map(|it| it.settings.versioning) {
+        Ok(Versioning::Off) => "off",
+        Ok(Versioning::Enabled) => "enabled",
+        Ok(Versioning::Suspended) => "suspended",
+        // A lone survivor can still list.
+        Err(_) => "unknown",
     };
     Ok(Json(Contents {
         versioning,

@@ -28,20 +28,22 @@ impl Coordinator {
             }
         };
         let (bucket, name) = (bucket.id, Name::hash(&bucket.name));
-        self.ask_every_partition(Op::DeletedDates { bucket, name }, gather).await?;
+        let latest = || self.latest_map();
+        self.ask_every_partition(Op::DeletedDates { bucket, name }, gather, latest).await?;
         match table.bequest(name) {
             dates if dates.named.is_empty() => Ok(()),
-            dates => self.ask_every_partition(Op::InheritDates(dates), drop).await,
+            dates => self.ask_every_partition(Op::InheritDates(dates), drop, latest).await,
         }
     }
 
     /// Done when the disks that have answered are a quorum of voters in every partition of the
-    /// latest map. One that joins later hears from them in its round, so what it said before that round
+    /// `latest` map. One that joins later hears from them in its round, so what it said before that round
     /// does not count.
-    pub(super) async fn ask_every_partition(
+    pub(super) async fn ask_every_partition<F: Future<Output = Result<Arc<Map>, Error>>>(
         self: &Arc<Self>,
         op: Op,
         mut take: impl FnMut(Reply),
+        latest: impl Fn() -> F,
     ) -> Result<(), Error> {
         let node = &self.node;
         let mut retries = Retries::new(node, node.config.quorum_timeout);
@@ -68,7 +70,7 @@ impl Coordinator {
             }
             let was_quorate = unproven.peek().is_none();
             drop((unproven, calls));
-            map = self.latest_map().await?;
+            map = latest().await?;
             if was_quorate && map.partitions().all(|(id, _)| is_quorate(&map, id, &answered)) {
                 return Ok(());
             }

@@ -13,7 +13,7 @@ use crate::message::{Call, Reply, Request, Response, Wire};
 use crate::policy::Backoff;
 
 /// A peer has to encode and send the whole map.
-const COMPACTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
+pub(super) const COMPACTION_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 
 impl Follower {
     /// The last epoch whose delta did not lead this process to the right map, if there was one.

@@ -68,6 +68,7 @@ impl Frame {
             Request::Propose(_, changes) => format!("Propose {changes:?}"),
             Request::Vow(landmark) => format!("Vow {}", landmark.epoch),
             Request::Upkeep(question) => format!("{question:?}"),
+            Request::MapPiece { offset } => format!("MapPiece from byte {offset}"),
             Request::Clock => "Clock".into(),
             Request::Compact(through) => format!("Compact through {}", through.epoch),
             Request::Batch(batch) => {

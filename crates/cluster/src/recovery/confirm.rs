@@ -14,7 +14,7 @@ use futures::FutureExt;
 
 use super::ratify::canvass;
 use crate::RestoreGuard;
-use crate::message::{Answer, Question, Refusal, Reply, Request};
+use crate::message::{Answer, Question, Refusal};
 use crate::single_flight::SingleFlight;
 
 impl RestoreGuard {
@@ -54,16 +54,7 @@ impl RestoreGuard {
     }
 
     async fn ask_for_deltas(self: Arc<Self>) -> bool {
-        let (node, (head, map)) = (&self.node, self.node.follower.head());
-        let tells = |id| async move {
-            let answer = node.call(id, Request::Deltas(head)).await;
-            let Ok(Reply::Deltas(deltas)) = answer else { return false };
-            if !deltas.is_empty() {
-                node.follower.absorb(deltas);
-            }
-            true
-        };
-        canvass(&map, tells).await
+        canvass(&self.node.map(), |id| self.node.learn_from(id)).await
     }
 
     async fn ask_to_sync_catalogs(self: Arc<Self>) -> bool {

@@ -38,6 +38,10 @@ impl Map {
             }
         };
         if is_withdrawn {
+            // A bucket is created by a swap of the very map that was judged, which needs no fence.
+            if !matches!(privilege, Privilege::Creation(_)) {
+                self.fence_rights();
+            }
             self.count_withdrawal(privilege);
         }
         Ok(())
@@ -92,6 +96,7 @@ impl Map {
         self.access_keys.remove(id).ok_or(Refusal::NoSuchAccessKey)?;
         self.creations.remove(id);
         *self.revocations.entry(id.into()).or_default() += 1;
+        self.fence_rights();
         let granted = self
             .buckets()
             .filter(|it| it.grants.contains_key(id) || it.prefix_grants.contains_key(id));

@@ -61,6 +61,9 @@ impl Map {
         if matches!(new, Setting::Lifecycle(_)) && old != *new {
             self.fenced_at = self.epoch;
         }
+        if matches!(new, Setting::PublicRead(_)) && *new < old {
+            self.fence_rights();
+        }
         match new.after_restore() {
             AfterRestore::Off if *new != off && (old == off || old == *new) => {}
             AfterRestore::Off => self.count_withdrawal(privilege),

@@ -3,12 +3,15 @@
 //! **Invariant:** an operation gets its buckets from its [`Permit`], and never by name. So it can
 //! reach none that was not checked here, not even a newer one of the same name.
 
+mod lapse;
+
 use std::sync::Arc;
 
 use cairn_cluster::{Address, Coordinator, Error};
-use cairn_map::{AccessKey, Bucket, Map, Public, Right};
+use cairn_map::{AccessKey, Bucket, Epoch, Map, Public, Right};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
+pub use self::lapse::InUse;
 use super::now_s;
 use super::session::Session;
 use super::usage::{Subject, Usage};
@@ -51,6 +54,8 @@ pub struct Permit {
     signer: Option<Signer>,
     bucket: Option<Access>,
     source: Option<Box<Access>>,
+    /// That of the map which gave it.
+    judged_in: Epoch,
 }
 
 /// What has been allowed in one bucket.
@@ -162,7 +167,7 @@ impl Application<'_> {
         if self.adds_data && bucket.as_ref().is_some_and(|it| it.bucket.has_reached_quota()) {
             return Err(quota_exceeded());
         }
-        Ok(Permit { source, signer: current, bucket })
+        Ok(Permit { source, signer: current, bucket, judged_in: map.epoch() })
     }
 }
 
@@ -262,12 +267,16 @@ impl Permit {
 /// The key with this id, unless it has expired.
 pub fn key_in<'a>(map: &'a Map, id: &str) -> S3Result<&'a Arc<AccessKey>> {
     match map.access_key(id) {
-        None => Err(s3_error!(InvalidAccessKeyId, "the access key does not exist")),
+        None => Err(unknown_key()),
         Some(key) if key.expires_s.is_some_and(|end_s| end_s <= now_s()) => {
             Err(s3_error!(InvalidAccessKeyId, "the access key has expired"))
         }
         Some(key) => Ok(key),
     }
+}
+
+fn unknown_key() -> S3Error {
+    s3_error!(InvalidAccessKeyId, "the access key does not exist")
 }
 
 fn denial(signer: Option<&Signer>, right: Right) -> S3Error {

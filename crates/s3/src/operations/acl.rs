@@ -1,7 +1,7 @@
 //! The two ACLs that a bucket can have, and its objects with it: `private` and `public-read`.
 
-use cairn_cluster::{Address, ByteRange, Error};
-use cairn_map::{Public, Right, Setting};
+use cairn_cluster::{Address, ByteRange};
+use cairn_map::{Public, Setting};
 use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
@@ -9,7 +9,6 @@ use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use super::versioning::{Place, add_id, address, id_of_read};
 use super::{Answer, Operations, owner, permit};
 use crate::acl::{opens_object, unlike_bucket};
-use crate::error::OrS3Error;
 
 /// S3's name for anybody, with or without a key.
 const EVERYBODY: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
@@ -19,7 +18,8 @@ impl Operations {
         &self,
         request: S3Request<GetBucketAclInput>,
     ) -> Answer<GetBucketAclOutput> {
-        let grants = grants(permit(&request.extensions).bucket().allows(None, Right::Read));
+        let settings = self.settings(permit(&request.extensions)).await?;
+        let grants = grants(settings.public_read == Public::Listed);
         Ok(S3Response::new(GetBucketAclOutput { grants: Some(grants), owner: Some(owner()) }))
     }
 
@@ -77,9 +77,8 @@ impl Operations {
         let found = self.open(place, ByteRange::Nothing, &request.headers).await?.info;
         let mut headers = HeaderMap::new();
         add_id(&mut headers, id_of_read(bucket, found.version_id));
-        let map = self.coordinator.current_map().await.or_s3_error()?;
-        let bucket = map.bucket(bucket.id).ok_or(Error::NoSuchBucket).or_s3_error()?;
-        Ok((bucket.settings.public_read != Public::No, headers))
+        let settings = self.settings(permit(&request.extensions)).await?;
+        Ok((settings.public_read != Public::No, headers))
     }
 }
 

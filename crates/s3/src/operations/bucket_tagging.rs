@@ -13,7 +13,8 @@ impl Operations {
         &self,
         request: S3Request<GetBucketTaggingInput>,
     ) -> Answer<GetBucketTaggingOutput> {
-        let tag_set = Tags::decode(&permit(&request.extensions).bucket().settings.tags)?.into_set();
+        let tag_set =
+            Tags::decode(&self.settings(permit(&request.extensions)).await?.tags)?.into_set();
         if tag_set.is_empty() {
             return Err(s3_error!(NoSuchTagSet, "the bucket has no tags"));
         }

@@ -79,7 +79,10 @@ impl Operations {
                     && found.allows(Some(key), Right::Owner)
                     && found.settings.public_read == public_read.into()
                     && (!has_lock || found.settings.lock.is_some())
-                    && grouping_depth.is_none_or(|depth| depth == found.grouping_depth) => {}
+                    && grouping_depth.is_none_or(|depth| depth == found.grouping_depth) =>
+            {
+                self.coordinator.bucket_in_force(found.id).await.or_s3_error()?;
+            }
             _ => drop(created.or_s3_error()?),
         }
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{bucket}")) }))

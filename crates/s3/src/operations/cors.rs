@@ -13,7 +13,8 @@ impl Operations {
         &self,
         request: S3Request<GetBucketCorsInput>,
     ) -> Answer<GetBucketCorsOutput> {
-        let rules = Rules::decode(&permit(&request.extensions).bucket().settings.cors)?.into_xml();
+        let rules =
+            Rules::decode(&self.settings(permit(&request.extensions)).await?.cors)?.into_xml();
         if rules.is_empty() {
             return Err(s3_error!(NoSuchCORSConfiguration, "the bucket has no CORS rules"));
         }

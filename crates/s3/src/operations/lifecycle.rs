@@ -1,6 +1,6 @@
 //! Reading and changing a bucket's lifecycle rules, and telling clients when things will expire.
 
-use cairn_cluster::{Error, ObjectInfo, UploadId};
+use cairn_cluster::{ObjectInfo, UploadId};
 use cairn_map::{Bucket, Day, Lifecycle, Setting};
 use hyper::HeaderMap;
 use s3s::dto::*;
@@ -8,7 +8,6 @@ use s3s::header::X_AMZ_EXPIRATION;
 use s3s::{S3Request, S3Response, s3_error};
 
 use super::{Answer, Operations, permit};
-use crate::error::OrS3Error;
 use crate::tags::Tags;
 use crate::{lifecycle, text};
 
@@ -17,9 +16,7 @@ impl Operations {
         &self,
         request: S3Request<GetBucketLifecycleConfigurationInput>,
     ) -> Answer<GetBucketLifecycleConfigurationOutput> {
-        let map = self.coordinator.current_map().await.or_s3_error()?;
-        let bucket = map.bucket(permit(&request.extensions).bucket().id);
-        let Lifecycle(rules) = &bucket.ok_or(Error::NoSuchBucket).or_s3_error()?.settings.lifecycle;
+        let Lifecycle(rules) = self.settings(permit(&request.extensions)).await?.lifecycle;
         if rules.is_empty() {
             return Err(s3_error!(
                 NoSuchLifecycleConfiguration,

@@ -3,7 +3,7 @@
 //! **Invariant:** a `write` key can only make a version last longer. Only a key with a right of its
 //! own is shown a version's lock: that a bucket is public is not enough.
 
-use cairn_cluster::{Address, ByteRange, Error, LockChange, ObjectLock};
+use cairn_cluster::{Address, ByteRange, LockChange, ObjectLock};
 use cairn_map::{Right, Setting};
 use hyper::HeaderMap;
 use s3s::dto::*;
@@ -20,9 +20,7 @@ impl Operations {
         &self,
         request: S3Request<GetObjectLockConfigurationInput>,
     ) -> Answer<GetObjectLockConfigurationOutput> {
-        let map = self.coordinator.current_map().await.or_s3_error()?;
-        let bucket = map.bucket(permit(&request.extensions).bucket().id);
-        let Some(lock) = bucket.ok_or(Error::NoSuchBucket).or_s3_error()?.settings.lock else {
+        let Some(lock) = self.settings(permit(&request.extensions)).await?.lock else {
             return Err(s3_error!(
                 ObjectLockConfigurationNotFoundError,
                 "the bucket has no Object Lock"

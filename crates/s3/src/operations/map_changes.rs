@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::Error;
-use cairn_map::{Bucket, Map, Right, Setting};
+use cairn_map::{Bucket, Map, Right, Setting, Settings};
 use cairn_net::Incidents;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -83,6 +83,13 @@ impl Pacer {
 }
 
 impl Operations {
+    /// The settings of the bucket in `permit`, for an answer that shows any. Those that the permit
+    /// has may not be in force yet.
+    pub(super) async fn settings(&self, permit: &Permit) -> S3Result<Settings> {
+        let bucket = self.coordinator.bucket_in_force(permit.bucket().id).await.or_s3_error()?;
+        Ok(bucket.settings.clone())
+    }
+
     /// Replaces a setting of the bucket in `permit`.
     pub(super) async fn configure<T: Default>(&self, permit: &Permit, new: Setting) -> Answer<T> {
         let old = permit.bucket().settings.clone().replace(new.clone());

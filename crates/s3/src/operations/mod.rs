@@ -38,7 +38,7 @@ pub use self::buckets::is_valid_bucket_name;
 pub use self::map_changes::Pacer;
 pub use self::tagging::decode_tags;
 use crate::Config;
-use crate::guard::{Permit, Submission};
+use crate::guard::{InUse, Permit, Submission};
 use crate::metrics::Metrics;
 use crate::text::ACCOUNT;
 
@@ -58,7 +58,9 @@ pub struct Operations {
 
 /// What the request may reach.
 fn permit(extensions: &Extensions) -> &Permit {
-    extensions.get().expect("the frontend passes every request's permit on")
+    let in_use: &Arc<InUse> =
+        extensions.get().expect("the frontend passes every request's permit on");
+    &in_use.permit
 }
 
 /// What the request brought to be stored.

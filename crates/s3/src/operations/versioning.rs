@@ -21,9 +21,7 @@ impl Operations {
         &self,
         request: S3Request<GetBucketVersioningInput>,
     ) -> Answer<GetBucketVersioningOutput> {
-        let map = self.coordinator.current_map().await.or_s3_error()?;
-        let bucket = map.bucket(permit(&request.extensions).bucket().id);
-        let status = match bucket.ok_or(Error::NoSuchBucket).or_s3_error()?.settings.versioning {
+        let status = match self.settings(permit(&request.extensions)).await?.versioning {
             Versioning::Off => None,
             Versioning::Enabled => Some(BucketVersioningStatus::ENABLED),
             Versioning::Suspended => Some(BucketVersioningStatus::SUSPENDED),

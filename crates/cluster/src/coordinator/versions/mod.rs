@@ -18,25 +18,16 @@ mod list;
 mod locks;
 mod walk;
 
-use std::sync::Arc;
-
-use cairn_map::{BucketId, Rule};
+use cairn_map::Rule;
 
 pub(super) use self::claims::{Placement, marker};
 pub(crate) use self::expire::{Due, OldVersions, Proposal};
-use crate::message::Op;
-use crate::{Coordinator, Error, key};
+use crate::{Coordinator, key};
 
 impl Coordinator {
     /// Whether the bucket of `key` has ever had versioning, as far as this node knows.
     pub(super) fn has_versions(&self, key: &[u8]) -> bool {
         key::versioning(&self.node.peek_map(), key).has_versions()
-    }
-
-    /// Comes after a change of mode or of lifecycle rules. Until a quorum of each partition has heard of
-    /// it, a node with an old map could still write in the old mode, or expire under the old rules.
-    pub(super) async fn spread_mode(self: &Arc<Self>, bucket: BucketId) -> Result<(), Error> {
-        self.ask_every_partition(Op::NoteMode { bucket }, drop).await.or(Err(Error::Unavailable))
     }
 
     pub(super) fn obeys(&self, rule: Rule) -> bool {

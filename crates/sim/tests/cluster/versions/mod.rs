@@ -1,6 +1,7 @@
 //! Buckets with versions: each rule is needed, and the other mechanisms keep every version.
 
 mod failed_puts;
+mod in_force;
 mod late_disks;
 mod lifecycle;
 mod locks;
