@@ -109,6 +109,13 @@ fn nothing_reads_as_set_or_revoked_while_nodes_that_are_cut_off_could_go_on_with
             let xml = cluster.s3(B, name).get_bucket(&[(name, "")]);
             xml.map(|it| String::from_utf8(it).unwrap())
         };
+        let folder =
+            format!("{}/v1/objects?bucket=versioning&prefix=", cluster.manifest.nodes[B].admin);
+        let token = format!("Bearer {}", cluster.manifest.admin_token);
+        let is_shown_in_the_console = || {
+            let page = body(agent().get(&folder).header("authorization", &token).call())?;
+            Ok::<_, String>(String::from_utf8_lossy(&page).contains("enabled"))
+        };
         let is_refused = |outcome: Result<(), String>| outcome.unwrap_err().starts_with("503");
 
         (4..7).for_each(firewall::cut_off);
@@ -126,10 +133,14 @@ fn nothing_reads_as_set_or_revoked_while_nodes_that_are_cut_off_could_go_on_with
             });
             cluster.admin(&["revoke-key", &key.id, "--yes"]).unwrap_err();
         });
+        assert_ne!(is_shown_in_the_console(), Ok(true));
         firewall::heal();
         for (name, _) in settings {
             assert!(eventually(name, || read(name)).contains(">Enabled<"), "{name}");
         }
         assert!(!eventually("the ACL", || read("acl")).contains("AllUsers"));
+        eventually("the console", || {
+            is_shown_in_the_console()?.then_some(()).ok_or("not yet".into())
+        });
     });
 }

@@ -12,61 +12,75 @@ use hyper::StatusCode;
 use s3s::{HttpResponse, S3Error, S3Result, s3_error};
 
 use super::{Access, Permit, Signer, check, unknown_key};
-use crate::guard::Operation;
+use crate::guard::{Input, Operation};
 
 /// The permit of a request that is being carried out.
 pub struct InUse {
     pub permit: Permit,
+    /// What was left of it when the request's XML had arrived. The operation judges that by the
+    /// present map, and can say which parts it denies.
+    renewed: Option<Box<Permit>>,
     node: Arc<Node>,
     is_read: bool,
 }
 
 impl InUse {
     pub fn new(permit: Permit, coordinator: &Coordinator, operation: &Operation) -> Arc<Self> {
-        Arc::new(Self { permit, node: coordinator.node().clone(), is_read: operation.is_read() })
+        let node = coordinator.node().clone();
+        let renew = || permit.renewed_in(&node.peek_map()).ok().map(Box::new);
+        let renewed = (operation.input == Input::Xml).then(renew).flatten();
+        Arc::new(Self { permit, renewed, node, is_read: operation.is_read() })
     }
 
     /// Has each write of `operation` given up, if the permit has lapsed by the time of its commit.
     pub fn scope<F: Future>(self: Arc<Self>, operation: F) -> impl Future<Output = F::Output> {
-        Sender::only_while(move || self.permit.holds_in(&self.node.peek_map()).is_ok())
-            .scope(operation)
+        Sender::only_while(move || self.confirm().is_ok()).scope(operation)
     }
 
     /// Withholds `answer` if the permit has lapsed. Even a 404 or a 412 tells something of the bucket.
     pub fn release(&self, answer: HttpResponse) -> S3Result<HttpResponse> {
-        match self.permit.holds_in(&self.node.peek_map()) {
+        match self.confirm() {
             Err(denial) if self.is_read => Err(denial),
             // A denial would say that nothing was done.
             Err(_) if answer.status() != StatusCode::FORBIDDEN => Err(narrowed()),
             _ => Ok(answer),
         }
     }
+
+    /// Fails if anything has been taken away that the operation may have relied on. That can be more
+    /// than it was admitted with, as for a delete by id.
+    fn confirm(&self) -> S3Result<()> {
+        let (map, first) = (self.node.peek_map(), self.renewed.as_deref().unwrap_or(&self.permit));
+        if map.epoch() != first.judged_in && first.renewed_in(&map)?.has_less_than(first) {
+            return Err(narrowed());
+        }
+        Ok(())
+    }
 }
 
 impl Permit {
-    /// Fails if `map` has taken away anything that the request may have relied on.
-    fn holds_in(&self, map: &Map) -> S3Result<()> {
-        if map.epoch() == self.judged_in {
-            return Ok(());
+    /// The same under `map`, if that allows it. Time is not looked at: what began in time may end late.
+    fn renewed_in(&self, map: &Map) -> S3Result<Self> {
+        let Self { mut signer, mut bucket, mut source, .. } = self.clone();
+        if let Some(Signer { key, .. }) = &mut signer {
+            *key = map.access_key(&key.id).ok_or_else(unknown_key)?.clone();
         }
-        let renew = |it: &Signer| -> S3Result<_> {
-            let key = map.access_key(&it.key.id).ok_or_else(unknown_key)?.clone();
-            Ok(Signer { key, session: it.session.clone() })
-        };
-        let signer = self.signer.as_ref().map(renew).transpose()?;
-        let keys = self.signer.as_ref().zip(signer.as_ref()).map(|(old, new)| (&old.key, &new.key));
-        for Access { bucket, right, usage } in self.bucket.iter().chain(self.source.as_deref()) {
+        for Access { bucket, right, usage } in bucket.iter_mut().chain(source.as_deref_mut()) {
             // The coordinator knows what to say of a bucket that has gone.
-            let now = map.bucket(bucket.id).unwrap_or(bucket);
-            check(signer.as_ref(), *right, now, usage)?;
-            // Some operations ask for more than they were admitted with, such as a delete by id.
-            if keys.is_some_and(|(old, new)| has_less((new, now), (old, bucket))) {
-                return Err(narrowed());
-            }
+            *bucket = map.bucket(bucket.id).unwrap_or(bucket).clone();
+            check(signer.as_ref(), *right, bucket, usage)?;
         }
-        let creates_no_more =
-            keys.is_some_and(|(old, new)| old.creates_buckets && !new.creates_buckets);
-        if self.bucket.is_none() && creates_no_more { Err(narrowed()) } else { Ok(()) }
+        Ok(Self { signer, bucket, source, judged_in: map.epoch() })
+    }
+
+    fn has_less_than(&self, earlier: &Self) -> bool {
+        let (Some(now), Some(then)) = (&self.signer, &earlier.signer) else { return false };
+        let Some(own) = self.bucket.as_ref().zip(earlier.bucket.as_ref()) else {
+            return then.key.creates_buckets && !now.key.creates_buckets;
+        };
+        let mut both =
+            [own].into_iter().chain(self.source.as_deref().zip(earlier.source.as_deref()));
+        both.any(|(new, old)| has_less((&now.key, &new.bucket), (&then.key, &old.bucket)))
     }
 }
 
