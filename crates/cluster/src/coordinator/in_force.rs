@@ -64,7 +64,7 @@ impl Coordinator {
     /// begins after this call goes by earlier ones, through any node.
     pub async fn bucket_in_force(self: &Arc<Self>, id: BucketId) -> Result<Arc<Bucket>, Error> {
         let map = self.current_map().await?;
-        let bucket = map.bucket(id).ok_or(Error::NoSuchBucket)?;
+        let bucket = Self::bucket_in(&map, id)?;
         self.enforce(map.settings_fenced_by(bucket)).await?;
         Ok(bucket.clone())
     }

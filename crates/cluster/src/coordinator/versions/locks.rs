@@ -25,7 +25,7 @@ impl Coordinator {
     /// Fails unless the bucket's versions can be locked. Once they can, that never changes.
     pub async fn require_bucket_lock(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Error> {
         let find = |map: &Map| {
-            let bucket = map.bucket(bucket.id).ok_or(Error::NoSuchBucket)?;
+            let bucket = Self::bucket_in(map, bucket.id)?;
             bucket.settings.lock.map(drop).ok_or(Error::NoBucketLock)
         };
         self.look_up(find).await?

@@ -28,7 +28,8 @@ impl InUse {
     pub fn new(permit: Permit, coordinator: &Coordinator, operation: &Operation) -> Arc<Self> {
         let node = coordinator.node().clone();
         let renew = || permit.renewed_in(&node.peek_map()).ok().map(Box::new);
-        let renewed = (operation.input == Input::Xml).then(renew).flatten();
+        let renewed =
+            (operation.input == Input::Xml && permit.bucket.is_some()).then(renew).flatten();
         Arc::new(Self { permit, renewed, node, is_read: operation.is_read() })
     }
 

@@ -68,6 +68,23 @@ fn a_mode_is_read_without_the_registry_and_only_the_first_read_asks_the_disks() 
 }
 
 #[test]
+fn a_node_that_has_missed_that_a_bucket_was_made_again_does_not_deny_it() {
+    holds(async |stage| {
+        let create = || stage.client(WRITER).find_or_create_bucket("albums");
+        let first = create().await.expect("all is well");
+        stage.client(WRITER).in_bucket(first.clone()).remove_bucket().await.expect("it is empty");
+        create().await.expect("all is well");
+        let machine = stage.machine(READER);
+        let answers = machine.perform(async move |host| {
+            let settings = host.coordinator().bucket_in_force(first.id).await;
+            [settings.map(drop), host.coordinator().require_bucket_lock(&first).await]
+        });
+        assert_eq!(answers.await, Some([Err(Error::Unavailable); 2]));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_revocation_is_not_acknowledged_while_a_partition_could_still_serve_the_key() {
     holds(async |stage| {
         stage.make_a_key().await?;
