@@ -189,8 +189,8 @@ async fn without_the_registry_a_current_map_takes_most_nodes_and_has_a_buckets_f
     assert_eq!(map.bucket(stage.bucket.id).unwrap().settings.cors, "rules");
 }
 
-#[tokio::test(start_paused = true)]
-async fn without_the_registry_a_node_that_lags_by_more_than_its_peers_keep_has_no_current_map() {
+/// The registry is down, and the client's node has missed a bucket's CORS rules and 300 changes since.
+async fn far_behind() -> Stage {
     let stage = Stage::new().await;
     stage.nodes[0].configure(stage.bucket.id, Setting::Cors("rules".into())).await.unwrap();
     let key = crate::key::object(&stage.bucket, "k").unwrap();
@@ -199,13 +199,26 @@ async fn without_the_registry_a_node_that_lags_by_more_than_its_peers_keep_has_n
         stage.change(Change::Fence { partition: route.partition, epoch: route.epoch }).await;
     }
     stage.world.registry_down.store(true, Relaxed);
-    let cors = async || {
-        let map = stage.client.current_map().await?;
-        Ok(map.bucket(stage.bucket.id).unwrap().settings.cors.clone())
-    };
-    assert_eq!(cors().await, Err(Error::Unavailable));
+    stage
+}
+
+async fn current_cors(stage: &Stage) -> Result<bytes::Bytes, Error> {
+    let map = stage.client.current_map().await?;
+    Ok(map.bucket(stage.bucket.id).unwrap().settings.cors.clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn without_the_registry_a_node_that_lags_by_more_than_its_peers_keep_has_no_current_map() {
+    let stage = far_behind().await;
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "MapPiece", Fate::Refused)));
+    assert_eq!(current_cors(&stage).await, Err(Error::Unavailable));
     stage.world.registry_down.store(false, Relaxed);
-    assert_eq!(cors().await, Ok("rules".into()));
+    assert_eq!(current_cors(&stage).await, Ok("rules".into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn unless_one_of_them_gives_it_the_whole_map() {
+    assert_eq!(current_cors(&far_behind().await).await, Ok("rules".into()));
 }
 
 /// The call to its own disk is noting the object's date, under a lock, when the others say that the
