@@ -4,13 +4,15 @@
 //! reach none that was not checked here, not even a newer one of the same name.
 
 mod extra_actions;
+mod lapse;
 
 use std::sync::Arc;
 
 use cairn_cluster::{Coordinator, Error};
-use cairn_map::{AccessKey, Bucket, Map, Public, Right};
+use cairn_map::{AccessKey, Bucket, Epoch, Map, Public, Right};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
+pub use self::lapse::InUse;
 use super::now_s;
 use super::session::Session;
 use super::usage::{Subject, Usage};
@@ -53,6 +55,8 @@ pub struct Permit {
     signer: Option<Signer>,
     bucket: Option<Access>,
     source: Option<Box<Access>>,
+    /// That of the map which gave it.
+    judged_in: Epoch,
 }
 
 /// What has been allowed in one bucket.
@@ -164,7 +168,7 @@ impl Application<'_> {
         if self.adds_data && bucket.as_ref().is_some_and(|it| it.bucket.has_reached_quota()) {
             return Err(quota_exceeded());
         }
-        Ok(Permit { source, signer: current, bucket })
+        Ok(Permit { source, signer: current, bucket, judged_in: map.epoch() })
     }
 }
 
@@ -211,7 +215,7 @@ impl Permit {
             || s3_error!(AccessDenied, "it takes a key with the {right} right to {purpose}");
         let signer = self.signer.as_ref().ok_or_else(denial)?;
         let judge = |map: &Map| {
-            let now = map.bucket(bucket.id).ok_or(Error::NoSuchBucket).or_s3_error()?;
+            let now = Coordinator::bucket_in(map, bucket.id).or_s3_error()?;
             self.is_granted_to(&signer.current(map)?, now, right).then_some(()).ok_or_else(denial)
         };
         coordinator.look_up(judge).await.or_s3_error()?
@@ -262,12 +266,16 @@ impl Permit {
 /// The key with this id, unless it has expired.
 pub fn key_in<'a>(map: &'a Map, id: &str) -> S3Result<&'a Arc<AccessKey>> {
     match map.access_key(id) {
-        None => Err(s3_error!(InvalidAccessKeyId, "the access key does not exist")),
+        None => Err(unknown_key()),
         Some(key) if key.expires_s.is_some_and(|end_s| end_s <= now_s()) => {
             Err(s3_error!(InvalidAccessKeyId, "the access key has expired"))
         }
         Some(key) => Ok(key),
     }
+}
+
+fn unknown_key() -> S3Error {
+    s3_error!(InvalidAccessKeyId, "the access key does not exist")
 }
 
 fn denial(signer: Option<&Signer>, right: Right) -> S3Error {
