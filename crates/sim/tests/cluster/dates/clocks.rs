@@ -9,7 +9,8 @@ use cairn_cluster::notes::{self, DeletedDate};
 use cairn_cluster::{Error, Host, Operation, Runtime};
 use cairn_map::{Member, NodeId};
 use cairn_sim::Violation;
-use cairn_sim::cluster::machinery::executor::{sleep, timeout};
+use cairn_sim::cluster::machinery::SimRuntime;
+use cairn_sim::cluster::machinery::executor::{now, sleep, timeout};
 use cairn_sim::cluster::{Crash, Layout, World, ms, script, until, until_nothing};
 use cairn_store::Stat;
 use futures::future::join_all;
@@ -827,4 +828,33 @@ fn a_date_that_was_crowded_out_is_not_shared_as_the_clocks_reach_it() {
         expect_a_later_second(&stage, old_ms).await;
         Ok(())
     });
+}
+
+/// A has the first put without having voted on it, and answers the second before C does.
+#[test]
+fn one_voter_that_has_missed_a_vote_makes_no_write_wait_for_the_next_second() {
+    for is_conditional in [false, true] {
+        holds(async move |stage| {
+            until_clocks_reach(&stage, SimRuntime::right_ms(), 3000).await;
+            let missed = stage.hold(WRITER, [A], "Reserve");
+            stage.put().await?;
+            drop(missed);
+            let (late, client, began) =
+                (stage.hold(WRITER, [C], "Reserve"), stage.client(WRITER), now());
+            let write = async {
+                match is_conditional {
+                    true => client.put_if(KEY, 100, Condition::Present).await,
+                    false => client.put(KEY, 100).await,
+                }
+            };
+            let (written, ()) = futures::join!(write, async {
+                sleep(ms(5)).await;
+                late.release();
+            });
+            written.expect("all are well");
+            assert!(now() - began < ms(500), "it has waited");
+            expect_no_future_date(&stage, KEY).await;
+            Ok(())
+        });
+    }
 }
