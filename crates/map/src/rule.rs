@@ -147,6 +147,8 @@ pub enum Rule {
     ExpiryByClusterTime,
     /// They wait for a day if that has leapt ahead.
     ExpiryWaitsOutLeaps,
+    /// A short day or lifetime of uploads counts only if other nodes have it too.
+    LifetimesAreAgreed,
     /// A version expires only if a quorum has it just as the disk that judged it did.
     ExpiryIsConditional,
     /// A noncurrent version expires only while the version exists that its age counts from.
@@ -181,7 +183,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 84] = [
+    pub const ALL: [Self; 85] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -251,6 +253,7 @@ impl Rule {
         Self::OnlySettledVersionsSkipTheJoiner,
         Self::ExpiryByClusterTime,
         Self::ExpiryWaitsOutLeaps,
+        Self::LifetimesAreAgreed,
         Self::ExpiryIsConditional,
         Self::OnlyNoncurrentExpire,
         Self::ExpiryCountsNewerVersions,

@@ -95,6 +95,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         // Nor has it lifecycle rules. The simulator's `lifecycle` tests miss these.
         Rule::ExpiryByClusterTime
         | Rule::ExpiryWaitsOutLeaps
+        | Rule::LifetimesAreAgreed
         | Rule::ExpiryIsConditional
         | Rule::OnlyNoncurrentExpire
         | Rule::ExpiryCountsNewerVersions

@@ -69,6 +69,8 @@ impl Frame {
             Request::Vow(landmark) => format!("Vow {}", landmark.epoch),
             Request::Upkeep(question) => format!("{question:?}"),
             Request::Clock => "Clock".into(),
+            Request::LifecycleDay => "LifecycleDay".into(),
+            Request::UploadLifetime => "UploadLifetime".into(),
             Request::Compact(through) => format!("Compact through {}", through.epoch),
             Request::Batch(batch) => {
                 let each =

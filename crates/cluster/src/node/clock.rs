@@ -5,10 +5,9 @@
 //! is wrong and whenever.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use crate::message::{Reply, Request};
 use crate::{Error, Node};
@@ -34,39 +33,46 @@ pub struct ClusterTime {
     pub latest_ms: u64,
 }
 
-impl ClusterTime {
-    fn of(sorted_ms: &[u64]) -> Option<Self> {
-        let count = sorted_ms.len();
-        (count >= 2).then(|| Self {
-            earliest_ms: sorted_ms[(count - 1) / 2],
-            latest_ms: sorted_ms[count / 2],
-        })
-    }
-
-    /// Whether more than `age` has surely passed since `since_ms`.
-    pub fn has_passed(self, since_ms: u64, age: Duration) -> bool {
-        Duration::from_millis(self.earliest_ms.saturating_sub(since_ms)) > age
-    }
+/// The lower and the upper median of two or more readings.
+pub(super) fn medians<T: Copy>(sorted: &[T]) -> Option<[T; 2]> {
+    let count = sorted.len();
+    (count >= 2).then(|| [sorted[(count - 1) / 2], sorted[count / 2]])
 }
 
 impl Node {
     /// Reads the clocks of a few nodes. It fails if no other node answers.
     pub async fn cluster_time(self: &Arc<Self>) -> Result<ClusterTime, Error> {
-        let read = |peer| self.call(peer, Request::Clock);
+        let reading = |reply| if let Reply::Clock(wall_ms) = reply { Some(wall_ms) } else { None };
+        let agree = |low, high| high - low <= AGREEMENT_MS;
+        let found = self.poll(|| Request::Clock, reading, self.env.runtime.wall_ms(), agree).await;
+        let [earliest_ms, latest_ms] = medians(&found).ok_or(Error::Unavailable)?;
+        Ok(ClusterTime { earliest_ms, latest_ms })
+    }
+
+    /// This node's `own` reading and those of a few others, sorted. Once the lowest and the highest of
+    /// most of them `agree`, the rest are not waited for.
+    pub(super) async fn poll<T: Ord + Copy>(
+        self: &Arc<Self>,
+        request: fn() -> Request,
+        reading: fn(Reply) -> Option<T>,
+        own: T,
+        agree: fn(T, T) -> bool,
+    ) -> Vec<T> {
+        let read = |peer| self.call(peer, request()).map(move |it| it.ok().and_then(reading));
         let mut peers =
             self.peers().sample(MAX_TRIES, self.env.runtime.random()).into_iter().map(read);
         let mut calls: FuturesUnordered<_> = peers.by_ref().take(CLOCKS - 1).collect();
         let majority = calls.len().div_ceil(2) + 1;
-        let mut readings = vec![self.env.runtime.wall_ms()];
+        let mut readings = vec![own];
         let mut alarm = self.now() + self.config.behind_after;
         let deadline = self.now() + self.config.quorum_timeout;
-        while !readings.windows(majority).any(|it| it[majority - 1] - it[0] <= AGREEMENT_MS) {
+        while !readings.windows(majority).any(|it| agree(it[0], it[majority - 1])) {
             match self.env.runtime.within(alarm - self.now(), calls.next()).await {
-                Some(Some(Ok(Reply::Clock(wall_ms)))) => {
-                    readings.push(wall_ms);
+                Some(Some(Some(found))) => {
+                    readings.push(found);
                     readings.sort_unstable();
                 }
-                Some(Some(_)) => calls.extend(peers.next()),
+                Some(Some(None)) => calls.extend(peers.next()),
                 None if readings.len() < 2 && alarm < deadline => {
                     calls.extend(peers.next());
                     alarm = alarm + self.config.behind_after;
@@ -74,7 +80,7 @@ impl Node {
                 Some(None) | None => break,
             }
         }
-        ClusterTime::of(&readings).ok_or(Error::Unavailable)
+        readings
     }
 
     /// See [`Config::lifecycle_day`](crate::Config::lifecycle_day).

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::Rule;
+use cairn_map::{Day, Rule};
 
 use crate::node::clock::MAX_LEAD_MS;
 use crate::{Instant, Node};
@@ -23,12 +23,12 @@ impl Calendar {
     }
 
     /// In milliseconds since 1970. The error is for the operator.
-    pub async fn now_ms(&mut self, node: &Arc<Node>) -> Result<u64, &'static str> {
+    pub async fn now_ms(&mut self, node: &Arc<Node>, day: Day) -> Result<u64, &'static str> {
         let obeys = |rule| node.peek_map().obeys(rule);
         let time = node.cluster_time().await.or(Err("no other node tells the time"))?;
         let own_ms = node.env.runtime.wall_ms();
         let now_ms = if obeys(Rule::ExpiryByClusterTime) { time.earliest_ms } else { own_ms };
-        let is_believed = self.believes(now_ms, node.now(), node.config.lifecycle_day.0);
+        let is_believed = self.believes(now_ms, node.now(), day.0);
         (is_believed || !obeys(Rule::ExpiryWaitsOutLeaps)).then_some(now_ms).ok_or(
             "the nodes' clocks have leapt ahead, so nothing expires for a day; check them now",
         )

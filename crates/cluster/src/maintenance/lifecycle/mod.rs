@@ -45,8 +45,8 @@ pub(super) enum Filters {
     WithTags,
 }
 
-/// When each bucket's next pass is due, unless its rules change first.
-type Schedule = BTreeMap<BucketId, (LifecycleRevision, Instant)>;
+/// When each bucket's next pass is due, unless its rules or the length of a day change first.
+type Schedule = BTreeMap<BucketId, (LifecycleRevision, Day, Instant)>;
 
 impl Maintenance {
     pub(super) async fn keep_expiring(&self, filters: Filters) {
@@ -66,14 +66,24 @@ impl Maintenance {
             let job = job.get_or_insert_with(|| {
                 if day < Day::REAL.0 {
                     tracing::warn!(
-                        "{disk} expires objects early: `cluster.lifecycle_day` is {day:?}"
+                        "`cluster.lifecycle_day` is {day:?}; if most nodes have that, {disk} \
+                         expires objects early"
                     );
                 }
                 node.disk_job(name, disk, "versions")
             });
-            match calendar.now_ms(node).await {
-                Ok(now_ms) => Box::pin(self.make_passes(job, filters, now_ms, &mut schedule)).await,
+            let agreed = node.agreed_day().await;
+            match calendar.now_ms(node, agreed).await {
+                Ok(now_ms) => {
+                    Box::pin(self.make_passes(job, filters, (now_ms, agreed), &mut schedule)).await
+                }
                 Err(reason) => job.fail(reason),
+            }
+            if agreed.0 != day {
+                job.fail(
+                    "`cluster.lifecycle_day` is ignored, as other nodes do not confirm it; give all \
+                     nodes the same, and run `cairn admin raise-level` after an upgrade",
+                );
             }
         }
     }
@@ -84,21 +94,28 @@ impl Maintenance {
     }
 
     /// Makes the passes that are due.
-    async fn make_passes(&self, job: &Job, filters: Filters, now_ms: u64, schedule: &mut Schedule) {
+    async fn make_passes(
+        &self,
+        job: &Job,
+        filters: Filters,
+        (now_ms, day): (u64, Day),
+        schedule: &mut Schedule,
+    ) {
         if self.confirm_rules().await.is_err() {
             return job.fail("most nodes must first confirm the rules");
         }
-        let (began, day) = (self.node.now(), self.node.config.lifecycle_day);
+        let began = self.node.now();
         let midnight = began + Duration::from_millis(day.midnight_after(now_ms, 0) - now_ms);
         let map = self.node.map();
-        schedule
-            .retain(|&id, (rules, due)| map.lifecycle_revision(id) == Some(*rules) && began < *due);
+        schedule.retain(|&id, (rules, by, due)| {
+            map.lifecycle_revision(id) == Some(*rules) && *by == day && began < *due
+        });
         for bucket in map.buckets().filter(|it| filters.rules_of(it).next().is_some()) {
             let rules = map.lifecycle_revision(bucket.id);
             let Some(rules) = rules.filter(|_| !schedule.contains_key(&bucket.id)) else {
                 continue;
             };
-            let search = Search::new(self, (bucket, rules), filters, now_ms);
+            let search = Search::new(self, (bucket, rules), filters, (now_ms, day));
             let outcome = self.pass(job, search).await;
             job.set_left(0);
             let due = match outcome {
@@ -111,7 +128,7 @@ impl Maintenance {
                     midnight.min(self.node.now() + day.0 / RETRIES_PER_DAY)
                 }
             };
-            schedule.insert(bucket.id, (rules, due));
+            schedule.insert(bucket.id, (rules, day, due));
         }
     }
 

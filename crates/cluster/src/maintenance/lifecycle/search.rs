@@ -57,7 +57,7 @@ impl<'a> Search<'a> {
         disk: &'a Maintenance,
         (bucket, revision): (&'a Arc<Bucket>, LifecycleRevision),
         filters: Filters,
-        now_ms: u64,
+        (now_ms, day): (u64, Day),
     ) -> Self {
         let rules = Vec::from_iter(filters.rules_of(bucket));
         let prefixes = BTreeSet::from_iter(rules.iter().map(|it| it.filter.prefix()));
@@ -72,7 +72,7 @@ impl<'a> Search<'a> {
             revision,
             rules,
             now_ms,
-            day: disk.node.config.lifecycle_day,
+            day,
             cursor: Some(Cursor::new(disk.node.map(), disk.replica.disk, names)),
             name: None,
             found: Vec::new(),

@@ -92,3 +92,44 @@ fn a_trash_bin_that_has_filled_the_disks_makes_room_again() {
         }),
     );
 }
+
+/// Restarts the member that proposes expiries, with settings of its own.
+async fn misconfigure(stage: &Stage, change: fn(&mut cairn_cluster::Config)) -> Played {
+    let node = stage.proposer().0;
+    stage.machine(node).configure(change);
+    stage.restart(node);
+    until("it serves", || !stage.machine(node).replicas().is_empty()).await?;
+    stage.until_whole().await
+}
+
+#[test]
+fn one_node_with_a_short_day_makes_no_object_expire_early() {
+    expiry_needs(Rule::LifetimesAreAgreed, async |stage| {
+        misconfigure(&stage, |it| it.lifecycle_day = Day(DAY / 100)).await?;
+        let value = stage.client(WRITER).put(KEY, 200).await.expect("all is well");
+        stage.set_rules([current_after(5)]).await;
+        sleep(DAY * 4).await;
+        demand(stage.current().await, Ok(Some(value)))?;
+        misconfigure(&stage, |_| {}).await?;
+        stage.until_left(&[]).await
+    });
+}
+
+#[test]
+fn one_node_with_a_short_day_or_upload_lifetime_ends_no_upload_early() {
+    for upload_days in [None, Some(8)] {
+        expiry_needs(Rule::LifetimesAreAgreed, async move |stage| {
+            misconfigure(&stage, |it| {
+                (it.lifecycle_day, it.upload_lifetime) = (Day(ms(10)), ms(10))
+            })
+            .await?;
+            stage.set_rules([LifecycleRule { upload_days, ..lone_markers() }]).await;
+            let client = stage.client(WRITER);
+            let mut upload = client.create_upload(KEY, 40).await.expect("all is well");
+            sleep(DAY * 7).await;
+            demand(client.put_part(&mut upload, 10).await, Ok(()))?;
+            sleep(DAY * 7).await;
+            demand(client.put_part(&mut upload, 10).await, Err(Error::NoSuchUpload))
+        });
+    }
+}
