@@ -145,7 +145,7 @@ pub enum Rule {
     OnlySettledVersionsSkipTheJoiner,
     /// Lifecycle rules judge ages by the lower median of several clocks.
     ExpiryByClusterTime,
-    /// They wait for a day if that has leapt ahead.
+    /// They, aborts of uploads and the ends of locks believe a leap ahead only after a day.
     ExpiryWaitsOutLeaps,
     /// A short day or lifetime of uploads counts only if other nodes have it too.
     LifetimesAreAgreed,

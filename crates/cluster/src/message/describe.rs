@@ -71,6 +71,7 @@ impl Frame {
             Request::Clock => "Clock".into(),
             Request::LifecycleDay => "LifecycleDay".into(),
             Request::UploadLifetime => "UploadLifetime".into(),
+            Request::TimeLimit => "TimeLimit".into(),
             Request::Compact(through) => format!("Compact through {}", through.epoch),
             Request::Batch(batch) => {
                 let each =

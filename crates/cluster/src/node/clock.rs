@@ -1,8 +1,8 @@
 //! The time of day, for decisions that must not rest on one node's clock.
 //!
-//! Whatever expires is dated with [`ClusterTime::latest_ms`], and its age is judged by
-//! [`ClusterTime::earliest_ms`]. One wrong clock then makes nothing expire early, whichever way it
-//! is wrong and whenever.
+//! Whatever expires is dated with [`ClusterTime::latest_ms`], and its age is judged by the
+//! [calendar](super::calendar), which never passes [`ClusterTime::earliest_ms`]. One wrong clock then
+//! makes nothing expire early, whichever way it is wrong and whenever.
 
 use std::sync::Arc;
 

@@ -13,7 +13,7 @@ use crate::message::{Reply, Request};
 impl Node {
     /// The day by which lifecycle rules are applied: this node's setting if most of a few nodes have
     /// the same, and otherwise a real one.
-    pub(crate) async fn agreed_day(self: &Arc<Self>) -> Day {
+    pub(super) async fn agreed_day(self: &Arc<Self>) -> Day {
         let own = self.config.lifecycle_day;
         let is_agreed = own == Day::REAL
             || !self.peek_map().obeys(Rule::LifetimesAreAgreed)
@@ -33,7 +33,7 @@ impl Node {
         found.await.is_some_and(|[_, longer]| age > longer)
     }
 
-    fn may_send(&self, request: &Request) -> bool {
+    pub(super) fn may_send(&self, request: &Request) -> bool {
         request.level() <= self.peek_map().active_level()
     }
 

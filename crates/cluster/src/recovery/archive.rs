@@ -1,15 +1,22 @@
 //! Each node's own durable copy of what it keeps in the registry: the map, and its flush counts.
+//! Its count of the time is kept with them.
+
+use std::time::Duration;
 
 use cairn_map::registry::{Position, Snapshot};
 use cairn_map::{DiskId, Epoch};
 use futures::future::BoxFuture;
 
-use crate::RestoreGuard;
 use crate::jobs::Blocker;
+use crate::{RestoreGuard, TimeCount};
 
 /// A map of so many partitions is saved at most once in each reporting period; a larger one, less
 /// often in proportion.
 const PARTITIONS_PER_PERIOD: u32 = 1024;
+
+/// The clocks are read, and the count of the time is saved, so often in a day: once a minute.
+const TIME_COUNTS_PER_DAY: u32 = 24 * 60;
+const LEAST_TIME_COUNT_PERIOD: Duration = Duration::from_secs(1);
 
 /// How far each of a node's disks is known to have flushed.
 pub type FlushCounts = Vec<(DiskId, u64)>;
@@ -40,9 +47,30 @@ pub trait Archive: Send + Sync + 'static {
 
     /// Replaces it atomically. Nothing waits for this.
     fn save_settled(&self, disk: DiskId, record: Vec<u8>) -> BoxFuture<'_, Result<(), String>>;
+
+    /// The last count of the time saved.
+    fn load_time(&self) -> BoxFuture<'_, Option<TimeCount>>;
+
+    /// Replaces it atomically. Nothing waits for this: an older count only makes expiry late.
+    fn save_time(&self, count: TimeCount) -> BoxFuture<'_, Result<(), String>>;
 }
 
 impl RestoreGuard {
+    /// A leap of the clocks shows only against a count from before it.
+    pub(crate) async fn keep_counting_time(&self) {
+        let period = self.node.config.lifecycle_day.0 / TIME_COUNTS_PER_DAY;
+        loop {
+            let is_read = Box::pin(self.node.trusted_time()).await.is_ok();
+            if let Some(count) = self.node.time_count()
+                && let Err(error) = self.archive.save_time(count).await
+            {
+                tracing::warn!("cannot save the time in `state_dir`: {error}");
+            }
+            let pause = if is_read { period } else { Duration::ZERO };
+            self.node.env.runtime.sleep(pause.max(LEAST_TIME_COUNT_PERIOD)).await;
+        }
+    }
+
     pub(crate) async fn keep_archive(&self) {
         let job = self.node.job("save-map", None, "times");
         let mut epoch = Epoch(0);

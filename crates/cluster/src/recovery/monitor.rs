@@ -10,7 +10,7 @@ use cairn_map::registry::{Position, Snapshot};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
-use crate::{Archive, FlushCounts, RestoreGuard, Runtime};
+use crate::{Archive, FlushCounts, RestoreGuard, Runtime, TimeCount};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum File {
@@ -80,6 +80,14 @@ impl Archive for MonitoredArchive {
 
     fn save_flush_counts(&self, counts: FlushCounts) -> BoxFuture<'_, Result<(), String>> {
         self.monitor(File::FlushCounts, self.archive.save_flush_counts(counts))
+    }
+
+    fn load_time(&self) -> BoxFuture<'_, Option<TimeCount>> {
+        self.archive.load_time()
+    }
+
+    fn save_time(&self, count: TimeCount) -> BoxFuture<'_, Result<(), String>> {
+        self.archive.save_time(count)
     }
 
     fn load_settled(&self, disk: DiskId) -> BoxFuture<'_, Option<Vec<u8>>> {

@@ -183,6 +183,14 @@ impl Device for Drive {
 pub struct Oblivion;
 
 impl crate::Archive for Oblivion {
+    fn load_time(&self) -> BoxFuture<'_, Option<crate::TimeCount>> {
+        Box::pin(async { None })
+    }
+
+    fn save_time(&self, _: crate::TimeCount) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
+
     fn load_settled(&self, _: cairn_map::DiskId) -> BoxFuture<'_, Option<Vec<u8>>> {
         Box::pin(async { None })
     }

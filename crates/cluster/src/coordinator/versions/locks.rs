@@ -102,11 +102,8 @@ impl Coordinator {
     ) -> Result<(), Error> {
         let binds = |it: &Retention| it.mode == RetentionMode::Compliance || !bypass.governance;
         let Some(retention) = retention.filter(binds) else { return Ok(()) };
-        let now_ms = match self.obeys(Rule::RetentionByClusterTime) {
-            true => Box::pin(self.node.cluster_time()).await?.earliest_ms,
-            false => self.node.env.runtime.wall_ms(),
-        };
+        let now = Box::pin(self.node.trusted_time()).await?;
         let refusal = Error::Locked(Protection::Retention(retention));
-        (now_ms >= retention.until_ms).then_some(()).ok_or(refusal)
+        now.has_reached(retention.until_ms).then_some(()).ok_or(refusal)
     }
 }

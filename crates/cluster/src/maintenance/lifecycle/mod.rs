@@ -4,7 +4,6 @@
 //! proposes: a claim decides (`coordinator/versions/expire.rs`). So two disks that both take a
 //! partition for theirs only waste work, and a pass that is cut short needs no record.
 
-mod calendar;
 mod cursor;
 mod search;
 
@@ -16,12 +15,12 @@ use cairn_map::{Bucket, BucketId, Day, LifecycleRevision, Map};
 use futures::future::join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::calendar::Calendar;
 use self::search::Search;
 use super::Maintenance;
 use crate::coordinator::Proposal;
 use crate::jobs::{Blocker, Job};
 use crate::message::Refusal;
+use crate::node::calendar::{LEAP_WARNING, TrustedTime};
 use crate::{Error, Instant, key};
 
 /// How often a disk looks whether a pass is due, and how often one that has failed is repeated.
@@ -54,7 +53,7 @@ impl Maintenance {
             (&self.node, self.replica.disk, self.node.config.lifecycle_day);
         let name = if filters == Filters::WithTags { "lifecycle-by-tag" } else { "lifecycle" };
         let pause = LEAST_PAUSE.max(day / LOOKS_PER_DAY);
-        let (mut job, mut calendar, mut schedule) = (None, Calendar::new(node), Schedule::new());
+        let (mut job, mut schedule) = (None, Schedule::new());
         // The disks of a node that has just started must not all begin at once.
         let offset = xxh3_64(&disk.0.to_le_bytes()) as f64 / u64::MAX as f64;
         node.env.runtime.sleep(pause.mul_f64(offset)).await;
@@ -72,14 +71,14 @@ impl Maintenance {
                 }
                 node.disk_job(name, disk, "versions")
             });
-            let agreed = node.agreed_day().await;
-            match calendar.now_ms(node, agreed).await {
-                Ok(now_ms) => {
-                    Box::pin(self.make_passes(job, filters, (now_ms, agreed), &mut schedule)).await
-                }
-                Err(reason) => job.fail(reason),
-            }
-            if agreed.0 != day {
+            let Ok(now) = Box::pin(node.trusted_time()).await else {
+                job.fail("no other node tells the time");
+                continue;
+            };
+            Box::pin(self.make_passes(job, filters, now, &mut schedule)).await;
+            if now.is_held_back() {
+                job.fail(LEAP_WARNING);
+            } else if now.day().0 != day {
                 job.fail(
                     "`cluster.lifecycle_day` is ignored, as other nodes do not confirm it; give all \
                      nodes the same, and run `cairn admin raise-level` after an upgrade",
@@ -98,14 +97,14 @@ impl Maintenance {
         &self,
         job: &Job,
         filters: Filters,
-        (now_ms, day): (u64, Day),
+        now: TrustedTime,
         schedule: &mut Schedule,
     ) {
         if self.confirm_rules().await.is_err() {
             return job.fail("most nodes must first confirm the rules");
         }
-        let began = self.node.now();
-        let midnight = began + Duration::from_millis(day.midnight_after(now_ms, 0) - now_ms);
+        let (began, day) = (self.node.now(), now.day());
+        let midnight = began + now.until_midnight();
         let map = self.node.map();
         schedule.retain(|&id, (rules, by, due)| {
             map.lifecycle_revision(id) == Some(*rules) && *by == day && began < *due
@@ -115,7 +114,7 @@ impl Maintenance {
             let Some(rules) = rules.filter(|_| !schedule.contains_key(&bucket.id)) else {
                 continue;
             };
-            let search = Search::new(self, (bucket, rules), filters, (now_ms, day));
+            let search = Search::new(self, (bucket, rules), filters, now);
             let outcome = self.pass(job, search).await;
             job.set_left(0);
             let due = match outcome {

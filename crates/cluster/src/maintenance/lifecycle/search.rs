@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{Bucket, BucketId, Day, LifecycleRevision, LifecycleRule, TagSet};
+use cairn_map::{Bucket, BucketId, LifecycleRevision, LifecycleRule, TagSet};
 use cairn_store::Key;
 
 use super::Filters;
@@ -13,6 +13,7 @@ use crate::coordinator::{Due, OldVersions, Proposal};
 use crate::key::{self, Kind};
 use crate::maintenance::Maintenance;
 use crate::message::Refusal;
+use crate::node::calendar::TrustedTime;
 use crate::{Error, ObjectInfo, pieces};
 
 /// The most versions that one claim deletes. It must also fit in a window, at so many bytes for each.
@@ -28,8 +29,7 @@ pub(super) struct Search<'a> {
     bucket: BucketId,
     revision: LifecycleRevision,
     rules: Vec<&'a LifecycleRule>,
-    now_ms: u64,
-    day: Day,
+    now: TrustedTime,
     /// `None` at the end.
     cursor: Option<Cursor>,
     name: Option<Name<'a>>,
@@ -57,7 +57,7 @@ impl<'a> Search<'a> {
         disk: &'a Maintenance,
         (bucket, revision): (&'a Arc<Bucket>, LifecycleRevision),
         filters: Filters,
-        (now_ms, day): (u64, Day),
+        now: TrustedTime,
     ) -> Self {
         let rules = Vec::from_iter(filters.rules_of(bucket));
         let prefixes = BTreeSet::from_iter(rules.iter().map(|it| it.filter.prefix()));
@@ -71,8 +71,7 @@ impl<'a> Search<'a> {
             bucket: bucket.id,
             revision,
             rules,
-            now_ms,
-            day,
+            now,
             cursor: Some(Cursor::new(disk.node.map(), disk.replica.disk, names)),
             name: None,
             found: Vec::new(),
@@ -124,7 +123,7 @@ impl<'a> Search<'a> {
 
     async fn judge_noncurrent(&mut self, name: &mut Name<'a>, version: ObjectInfo) {
         let since_ms = name.old.beneath.attributes.modified_ms.max(version.attributes.modified_ms);
-        let (kept, day) = (name.kept, self.day);
+        let (kept, day) = (name.kept, self.now.day());
         match self.rule_for(name, &version, |it| it.noncurrent_due_ms(since_ms, kept, day)).await {
             Some(rule) => {
                 let most = CLAIM_VERSIONS.min(self.disk.node.config.window_bytes / REMOVAL_BYTES);
@@ -144,7 +143,7 @@ impl<'a> Search<'a> {
 
     /// Comes after the name's other versions.
     async fn judge_current(&mut self, mut name: Name<'a>) {
-        let (current, day) = (name.current, self.day);
+        let (current, day) = (name.current, self.now.day());
         let due_ms = |it: &LifecycleRule| match current.is_marker() {
             true => it.lone_marker_due_ms(current.attributes.modified_ms, day),
             false => it.object_due_ms(current.attributes.modified_ms, day),
@@ -178,9 +177,10 @@ impl<'a> Search<'a> {
         version: &ObjectInfo,
         due_ms: impl Fn(&LifecycleRule) -> Option<u64>,
     ) -> Option<&'a LifecycleRule> {
-        let now_ms = self.now_ms;
+        let now = self.now;
         let is_due = |it: &LifecycleRule| {
-            it.filter.admits_size(version.size_bytes) && due_ms(it).is_some_and(|it| it <= now_ms)
+            it.filter.admits_size(version.size_bytes)
+                && due_ms(it).is_some_and(|it| now.has_reached(it))
         };
         let first = *name.rules.iter().find(|it| is_due(it))?;
         if first.filter.tags.is_empty() {

@@ -1,0 +1,250 @@
+//! The one source of time for whatever destroys by age, or ends a lock.
+//!
+//! It is the lower median of several nodes' [clocks](super::clock). But they may all follow one source,
+//! and that may go wrong. So each node also counts the time on its steady clock, and goes by that count
+//! until a leap ahead has lasted for a day. Deleting late is always allowed.
+//!
+//! The count is saved, and stands still while the node is off. So a long absence looks like a leap,
+//! unless other nodes have counted through it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use cairn_map::{Day, Rule};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::clock::{ClusterTime, MAX_LEAD_MS, medians};
+use crate::message::{Reply, Request};
+use crate::{Error, Instant, Node};
+
+/// The clocks may gain [`MAX_LEAD_MS`] a day on the steady clock, which is one part in so many.
+const DRIFT: u64 = Day::REAL.0.as_millis() as u64 / MAX_LEAD_MS;
+
+/// For the operator.
+pub(crate) const LEAP_WARNING: &str = "the nodes' clocks have leapt ahead, or most nodes were off, so \
+     for a day expiry and locks do not count that time; check the clocks now";
+
+/// A time that has surely come. Only [`Node::trusted_time`] makes one.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct TrustedTime {
+    now_ms: u64,
+    day: Day,
+    is_held_back: bool,
+}
+
+impl TrustedTime {
+    /// `time_ms` counts from 1970.
+    pub fn has_reached(self, time_ms: u64) -> bool {
+        time_ms <= self.now_ms
+    }
+
+    /// The least age of what has this date.
+    pub fn age_of(self, date_ms: u64) -> Duration {
+        Duration::from_millis(self.now_ms.saturating_sub(date_ms))
+    }
+
+    /// The [agreed](Node::agreed_day) length of a lifecycle rule's day.
+    pub fn day(self) -> Day {
+        self.day
+    }
+
+    pub fn until_midnight(self) -> Duration {
+        Duration::from_millis(self.day.midnight_after(self.now_ms, 0) - self.now_ms)
+    }
+
+    /// Whether the clocks show a later time, which is not believed yet.
+    pub fn is_held_back(self) -> bool {
+        self.is_held_back
+    }
+}
+
+/// A node's own count of the time, as of some moment. Times are in milliseconds since 1970.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeCount {
+    /// This time has come.
+    trusted_ms: u64,
+    /// Clocks that show a later time than this have leapt.
+    limit_ms: u64,
+    leap: Option<Leap>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Leap {
+    /// The least that the clocks have shown since, counted on to the present. Only this will be
+    /// believed, so a further leap gets a wait of its own.
+    time_ms: u64,
+    lasted: Duration,
+}
+
+impl TimeCount {
+    fn up_to(limit_ms: u64) -> Self {
+        Self { trusted_ms: limit_ms.saturating_sub(MAX_LEAD_MS), limit_ms, leap: None }
+    }
+
+    fn after(self, elapsed: Duration) -> Self {
+        let later = |time_ms: u64| time_ms.saturating_add(elapsed.as_millis() as u64);
+        let drift_ms = if self.leap.is_some() { 0 } else { elapsed.as_millis() as u64 / DRIFT };
+        Self {
+            trusted_ms: later(self.trusted_ms),
+            limit_ms: later(self.limit_ms).saturating_add(drift_ms),
+            leap: self
+                .leap
+                .map(|it| Leap { time_ms: later(it.time_ms), lasted: it.lasted + elapsed }),
+        }
+    }
+
+    /// Takes in a reading of the clocks. A leap is believed once it has lasted for `wait`.
+    fn observe(&mut self, ClusterTime { earliest_ms, latest_ms }: ClusterTime, wait: Duration) {
+        if let Some(leap) = self.leap.filter(|it| it.lasted >= wait) {
+            *self = Self::up_to(leap.time_ms.saturating_add(MAX_LEAD_MS));
+        }
+        // Clocks that are put back must not be free to leap again.
+        self.limit_ms = self.limit_ms.min(latest_ms.saturating_add(MAX_LEAD_MS));
+        if earliest_ms <= self.limit_ms {
+            (self.trusted_ms, self.leap) = (earliest_ms, None);
+        } else {
+            let leap =
+                self.leap.get_or_insert(Leap { time_ms: earliest_ms, lasted: Duration::ZERO });
+            leap.time_ms = leap.time_ms.min(earliest_ms);
+        }
+    }
+}
+
+/// What one node knows of the time.
+#[derive(Default)]
+pub(super) struct Calendar {
+    count: Mutex<Option<(TimeCount, Instant)>>,
+    /// The upper median that was last read, less what the steady clock showed then; or 0.
+    latest_origin_ms: AtomicU64,
+}
+
+impl Node {
+    /// Reads the clocks of a few nodes, and holds them against this node's count.
+    pub(crate) async fn trusted_time(self: &Arc<Self>) -> Result<TrustedTime, Error> {
+        let obeys = |rule| self.peek_map().obeys(rule);
+        let day = self.agreed_day().await;
+        let time = self.cluster_time().await?;
+        let origin_ms = time.latest_ms.saturating_sub(self.now().0.as_millis() as u64);
+        self.calendar.latest_origin_ms.store(origin_ms, Relaxed);
+        let count = self.count_with(time, day.0.min(self.config.leap_wait)).await;
+        let now_ms = if !obeys(Rule::ExpiryByClusterTime) || !obeys(Rule::RetentionByClusterTime) {
+            self.env.runtime.wall_ms()
+        } else if !obeys(Rule::ExpiryWaitsOutLeaps) {
+            time.earliest_ms
+        } else {
+            count.trusted_ms
+        };
+        Ok(TrustedTime { now_ms, day, is_held_back: count.leap.is_some() })
+    }
+
+    /// About what [`ClusterTime::latest_ms`] would be now. It costs no call.
+    pub(crate) fn latest_time_ms(&self) -> u64 {
+        match self.calendar.latest_origin_ms.load(Relaxed) {
+            0 => self.env.runtime.wall_ms(),
+            origin_ms => origin_ms.saturating_add(self.now().0.as_millis() as u64),
+        }
+    }
+
+    /// The count as of now. A new node has none until it has read the clocks.
+    pub(crate) fn time_count(&self) -> Option<TimeCount> {
+        self.calendar.count.lock().map(|(count, at)| count.after(self.whole_ms() - at))
+    }
+
+    /// Goes on from what an earlier process has saved.
+    pub(crate) fn resume_time_count(&self, saved: Option<TimeCount>) {
+        *self.calendar.count.lock() = saved.map(|it| (it, self.whole_ms()));
+    }
+
+    /// The latest time that this node would believe.
+    pub(crate) fn time_limit_ms(&self) -> Option<u64> {
+        self.time_count().map(|it| it.limit_ms)
+    }
+
+    async fn count_with(self: &Arc<Self>, time: ClusterTime, wait: Duration) -> TimeCount {
+        let (own_ms, mut limits_ms) = (self.time_limit_ms(), Vec::new());
+        if own_ms < Some(time.earliest_ms) && self.may_send(&Request::TimeLimit) {
+            let reading = |reply| if let Reply::TimeLimit(it) = reply { Some(it) } else { None };
+            limits_ms = self.poll(|| Request::TimeLimit, reading, own_ms, |_, _| false).await;
+        }
+        let unchecked_ms = time.latest_ms.saturating_add(MAX_LEAD_MS);
+        let (mut kept, now) = (self.calendar.count.lock(), self.whole_ms());
+        let mut count = match *kept {
+            Some((count, at)) => count.after(now - at),
+            // A new node must not believe a leap that another is waiting out.
+            None => {
+                TimeCount::up_to(limits_ms.iter().flatten().copied().fold(unchecked_ms, u64::min))
+            }
+        };
+        if let Some([Some(limit_ms), _]) = medians(&limits_ms)
+            && limit_ms >= time.earliest_ms
+        {
+            count = TimeCount::up_to(limit_ms);
+        }
+        let had_leapt = count.leap.is_some();
+        count.observe(time, wait);
+        if count.leap.is_some() && !had_leapt {
+            tracing::warn!(path = "clocks-leapt", "{LEAP_WARNING}");
+        }
+        kept.insert((count, now)).0
+    }
+
+    /// The steady clock, cut so that the count loses no fractions from one reading to the next.
+    fn whole_ms(&self) -> Instant {
+        Instant(Duration::from_millis(self.now().0.as_millis() as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE_MS: u64 = 60_000;
+    const DAY: u64 = 24 * 60;
+    const YEAR: u64 = 365 * DAY;
+
+    /// The clocks are ahead by so many minutes for so many, and are read once a minute. Gives how far
+    /// ahead the trusted time is at the end.
+    fn lead_after(steps: &[(u64, u64)]) -> u64 {
+        let mut true_ms = 50 * YEAR * MINUTE_MS;
+        let mut count = TimeCount::up_to(true_ms + steps[0].0 * MINUTE_MS + MAX_LEAD_MS);
+        for &(ahead, minutes) in steps {
+            for _ in 0..minutes {
+                true_ms += MINUTE_MS;
+                count = count.after(Duration::from_millis(MINUTE_MS));
+                let shown_ms = true_ms + ahead * MINUTE_MS;
+                count.observe(
+                    ClusterTime { earliest_ms: shown_ms, latest_ms: shown_ms },
+                    Day::REAL.0,
+                );
+            }
+        }
+        (count.trusted_ms - true_ms) / MINUTE_MS
+    }
+
+    #[test]
+    fn each_leap_is_believed_only_once_it_has_lasted_for_a_day() {
+        assert_eq!(lead_after(&[(0, 1), (YEAR, DAY)]), 0);
+        assert_eq!(lead_after(&[(0, 1), (YEAR, DAY + 1)]), YEAR);
+        assert_eq!(lead_after(&[(0, 1), (20, DAY - 1), (YEAR, DAY)]), 20);
+        assert_eq!(lead_after(&[(0, 1), (20, DAY - 1), (YEAR, 2 * DAY)]), YEAR);
+        assert_eq!(lead_after(&[(0, 1), (YEAR, DAY - 1), (0, 1), (YEAR, DAY)]), 0);
+    }
+
+    #[test]
+    fn clocks_that_were_once_ahead_are_not_free_to_leap_again() {
+        assert_eq!(lead_after(&[(2 * YEAR, 5), (0, 1), (YEAR, DAY)]), 0);
+    }
+
+    #[test]
+    fn small_steps_add_up_to_a_leap_and_slow_drift_does_not() {
+        assert_eq!(lead_after(&Vec::from_iter((0..DAY).map(|it| (it * 10, 1)))), 10);
+        assert_eq!(lead_after(&Vec::from_iter((0..=30).map(|it| (it * 10, DAY)))), 300);
+    }
+
+    #[test]
+    fn a_saved_count_has_the_bytes_of_its_samples() {
+        cairn_samples::Samples::default().of::<TimeCount>().check("time");
+    }
+}
