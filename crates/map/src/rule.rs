@@ -153,6 +153,8 @@ pub enum Rule {
     ExpiryIsConditional,
     /// A noncurrent version expires only while the version exists that its age counts from.
     OnlyNoncurrentExpire,
+    /// Its days count from when a quorum had the version above it, and not from that one's date.
+    NoncurrentSinceShown,
     /// The newer versions that a rule keeps are counted again under the claim.
     ExpiryCountsNewerVersions,
     /// A current marker expires only if, under the claim, no other version is left.
@@ -183,7 +185,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 85] = [
+    pub const ALL: [Self; 86] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -256,6 +258,7 @@ impl Rule {
         Self::LifetimesAreAgreed,
         Self::ExpiryIsConditional,
         Self::OnlyNoncurrentExpire,
+        Self::NoncurrentSinceShown,
         Self::ExpiryCountsNewerVersions,
         Self::OnlyLoneMarkersExpire,
         Self::MarkersExpireLast,

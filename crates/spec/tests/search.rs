@@ -98,6 +98,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::LifetimesAreAgreed
         | Rule::ExpiryIsConditional
         | Rule::OnlyNoncurrentExpire
+        | Rule::NoncurrentSinceShown
         | Rule::ExpiryCountsNewerVersions
         | Rule::OnlyLoneMarkersExpire
         | Rule::MarkersExpireLast

@@ -130,3 +130,9 @@ impl FromTombstone for StampNote {
         })
     }
 }
+
+impl FromTombstone for LateArrivals {
+    fn from_tombstone(_: Version) -> Option<Self> {
+        None
+    }
+}

@@ -52,6 +52,7 @@ notes! {
     FloorNote        b"floors/"     (u32, PartitionId),  |it| (it.sequence, 0);
     Heard            b"heard"       (),                  |it| (it.0.0, 0);
     KnownNode        b"nodes/"      String,              |_| (0, 0);
+    LateArrivals     b"late/"       (u32, PartitionId),  |it| (it.sequence, 0);
     ScrubOpenings    b"scrub"       (),                  |it| (0, it.0);
     TimelineBlock    b"timeline/b"  u64,                 |it| (it.last.0, 0);
     TimelineOpening  b"timeline/o"  u64,                 |it| (it.at.epoch.0, it.number);
@@ -118,6 +119,26 @@ pub struct Heard(pub Epoch);
 /// Its name is that of a node of the cluster (`recovery/known_nodes.rs`).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownNode;
+
+/// The versions of one partition that came on a later day than that of their date (`replica/arrivals.rs`).
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LateArrivals {
+    /// Rises with each write of this note.
+    pub sequence: u64,
+    /// In the order in which they came.
+    pub spans: Vec<Arrival>,
+}
+
+/// Versions with dates in a span may have come as late as on one day. Times count from 1970.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrival {
+    /// The first of those dates.
+    pub first_ms: u64,
+    /// The last.
+    pub last_ms: u64,
+    /// Some time on that day.
+    pub arrived_ms: u64,
+}
 
 /// How often the disk has been opened since a scrub ended (`upkeep/disk/scrub.rs`).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,15 +5,18 @@
 
 use std::sync::Arc;
 
-use cairn_map::{LifecycleRevision, Rule};
+use cairn_map::{Level, LifecycleRevision, Rule};
 use cairn_store::{Key, Stat};
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use super::walk::{Next, Walk, one_name};
 use crate::coordinator::claim::{Claim, Expiry, Proposer, Write};
 use crate::coordinator::quorum_read::Finding;
 use crate::counters::Event;
-use crate::message::EntryFor;
+use crate::message::{EntryFor, Op, Reply};
+use crate::node::calendar::TrustedTime;
 use crate::{Bypass, Coordinator, Error, ObjectInfo, VersionId, key};
 
 /// What one claim is to expire.
@@ -23,6 +26,8 @@ pub(crate) struct Proposal {
     pub null: Key,
     /// The rules that make it due.
     pub rules: LifecycleRevision,
+    /// The time by which it was judged.
+    pub now: TrustedTime,
     pub due: Due,
 }
 
@@ -36,9 +41,11 @@ pub(crate) enum Due {
 /// Versions that are to be deleted for good.
 #[derive(Debug)]
 pub(crate) struct OldVersions {
-    /// A version above them. While it exists, none of them has been current since its date.
+    /// A version above them. While it exists, none of them has been current since a quorum got it.
     pub beneath: ObjectInfo,
     pub versions: Vec<ObjectInfo>,
+    /// How many days ago that must have been.
+    pub days: u32,
     /// How many noncurrent objects there must be, from the top down to `beneath`.
     pub newer_versions: u32,
     /// Whether `beneath` is a marker that goes too, if no other version is left.
@@ -58,10 +65,12 @@ impl Proposal {
 impl Coordinator {
     /// Expires as much of `proposal` as is still so, and says how many versions that was.
     pub(crate) async fn expire(self: &Arc<Self>, proposal: &Proposal) -> Result<usize, Error> {
-        let Proposal { null, rules, due } = proposal;
+        let Proposal { null, rules, now, due } = proposal;
         let (event, outcome) = match due {
             Due::Current(it) => (Event::ExpiredObject, self.expire_current(null, *rules, it).await),
-            Due::Versions(it) => (Event::ExpiredVersion, self.expire_old(null, *rules, it).await),
+            Due::Versions(it) => {
+                (Event::ExpiredVersion, self.expire_old(null, *rules, *now, it).await)
+            }
         };
         match outcome {
             Err(Error::ConditionFailed { .. }) => Ok(0),
@@ -90,6 +99,7 @@ impl Coordinator {
         self: &Arc<Self>,
         null: &Key,
         rules: LifecycleRevision,
+        now: TrustedTime,
         old: &OldVersions,
     ) -> Result<usize, Error> {
         // This only saves a claim on each day for which a name's versions are overdue and locked.
@@ -101,7 +111,8 @@ impl Coordinator {
         let ids = Vec::from_iter(old.versions.iter().chain(marker).map(|it| it.version_id));
         let mut proposer = Proposer::prepare_to_remove(self, null, &ids).await?;
         let above = proposer.read(old.beneath.version_id).await?;
-        let is_covered = above.is_intact(&old.beneath) || !self.obeys(Rule::OnlyNoncurrentExpire);
+        let is_covered = !self.obeys(Rule::OnlyNoncurrentExpire)
+            || (above.is_intact(&old.beneath) && self.is_long_covered(&above, old, now).await?);
         if !is_covered || !self.has_enough_newer(null, old).await? {
             return Ok(0);
         }
@@ -152,6 +163,35 @@ impl Coordinator {
             Err(Error::Locked(_)) => Ok(None),
             removal => removal,
         }
+    }
+
+    /// Whether a quorum has had the version above them for all the days. Its date does not show that, as it
+    /// may be a failed put that has long been on one disk.
+    async fn is_long_covered(
+        &self,
+        Finding { key, route, .. }: &Finding,
+        old: &OldVersions,
+        now: TrustedTime,
+    ) -> Result<bool, Error> {
+        let can_ask = self.node.peek_map().active_level() >= Level::THIRD;
+        if old.versions.is_empty() || !can_ask || !self.obeys(Rule::NoncurrentSinceShown) {
+            return Ok(true);
+        }
+        let op = Op::HeldSince { key: key.clone(), date_ms: old.beneath.attributes.modified_ms };
+        let ask = |seat| self.node.ask_once(route, seat, op.clone()).map(move |it| (seat, it));
+        let mut calls: FuturesUnordered<_> = route.seats().map(ask).collect();
+        let (mut seats, mut otherwise) = (Vec::new(), Err(Error::Unavailable));
+        while let Some((seat, response)) = calls.next().await {
+            let Ok(Reply::Clock(since_ms)) = response else { continue };
+            match now.has_reached(now.day().midnight_after(since_ms, old.days)) {
+                true => seats.push(seat),
+                false => otherwise = Ok(false),
+            }
+            if route.is_write_quorum(|seat| seats.contains(&seat)) {
+                return Ok(true);
+            }
+        }
+        otherwise
     }
 
     async fn has_enough_newer(

@@ -132,6 +132,7 @@ impl<'a> Search<'a> {
                 }
                 let needed = rule.noncurrent.map_or(0, |it| it.newer_versions);
                 name.old.newer_versions = name.old.newer_versions.max(needed);
+                name.old.days = name.old.days.max(rule.noncurrent.map_or(0, |it| it.days));
                 name.old.versions.push(version);
             }
             None => {
@@ -165,7 +166,8 @@ impl<'a> Search<'a> {
     }
 
     fn propose(&mut self, name: &Name, due: Due) {
-        let proposal = Proposal { null: name.null.clone(), rules: self.revision, due };
+        let proposal =
+            Proposal { null: name.null.clone(), rules: self.revision, now: self.now, due };
         self.found_writes += proposal.writes();
         self.found.push(proposal);
     }
@@ -208,5 +210,5 @@ impl<'a> Search<'a> {
 }
 
 fn nothing_beneath(beneath: ObjectInfo) -> OldVersions {
-    OldVersions { beneath, versions: Vec::new(), newer_versions: 0, with_marker: false }
+    OldVersions { beneath, versions: Vec::new(), days: 0, newer_versions: 0, with_marker: false }
 }

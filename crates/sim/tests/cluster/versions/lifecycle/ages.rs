@@ -1,5 +1,7 @@
 //! Things expire when their days are up, whatever some clocks say.
 
+use cairn_sim::cluster::Crash;
+
 use super::*;
 use crate::dates::clocks::{EIGHT_DAYS_MS, set_clock};
 
@@ -132,4 +134,52 @@ fn one_node_with_a_short_day_or_upload_lifetime_ends_no_upload_early() {
             demand(client.put_part(&mut upload, 10).await, Err(Error::NoSuchUpload))
         });
     }
+}
+
+#[test]
+fn the_days_beneath_a_failed_put_count_from_when_it_shows() {
+    let layout = |layout: &mut Layout| {
+        with_short_days(layout);
+        layout.upkeep.rebuild_after = cairn_sim::cluster::NEVER;
+    };
+    let scene = async |stage: Stage| {
+        let kept = stage.add().await;
+        let unsent = stage.fail_put([B, C]).await;
+        stage.machine(A).crash(Crash::Power);
+        drop(unsent);
+        sleep(DAY * 14).await;
+        assert_eq!(stage.current().await, Ok(Some(kept.value)));
+        let days = sleep(DAY * 12);
+        stage.machine(A).start();
+        stage.until_whole().await?;
+        let unheard = stage.cut(READER, [C]);
+        until_nothing(async || {
+            let is_shown = stage.current().await.is_ok_and(|it| it != Some(kept.value));
+            (!is_shown).then(|| "the failed put does not show".into())
+        })
+        .await?;
+        drop(unheard);
+        [B, C].into_iter().for_each(|node| stage.restart(node));
+        sleep(DAY * 3).await;
+        stage.set_rules([trash_bin(12, 0)]).await;
+        days.await;
+        demand(stage.by_id(kept.id).await, Ok(Some(kept.value)))?;
+        stage.until_left(&stage.listed().await.expect("all is well")[..1]).await
+    };
+    holds_with_and_thanks_to(layout, Rule::NoncurrentSinceShown, enabled(scene));
+}
+
+#[test]
+fn one_rebuilt_member_does_not_make_the_days_begin_again() {
+    let scene = async |stage: Stage| {
+        let kept = stage.add().await;
+        sleep(DAY * 14).await;
+        stage.wipe(A);
+        sleep(DAY * 3).await;
+        stage.until_whole().await?;
+        stage.set_rules([trash_bin(12, 0)]).await;
+        sleep(DAY * 2).await;
+        demand(stage.listed().await, Ok(vec![kept.id]))
+    };
+    holds_with(with_short_days, enabled(scene));
 }
