@@ -90,6 +90,9 @@ impl Coordinator {
         let is_it =
             |now: Option<&ObjectInfo>| now.is_some_and(|it| it == judged || !is_conditional);
         let (mut proposer, placement) = self.prepare_if(null, &is_it).await?;
+        if proposer.read(judged.version_id).await?.holding.is_some_and(|it| !is_sure_to_stay(&it)) {
+            return Ok(0);
+        }
         let _turn = self.turn_to_delete(null).await?;
         let claim = self.claim_to_delete(&proposer, placement).await?;
         self.propose_expiry(&mut proposer, claim, Expiry { rules, removals: Vec::new() }).await

@@ -183,3 +183,20 @@ fn one_rebuilt_member_does_not_make_the_days_begin_again() {
     };
     holds_with(with_short_days, enabled(scene));
 }
+
+#[test]
+fn a_current_object_that_is_damaged_does_not_expire() {
+    let scene = async |stage: Stage| {
+        let kept = stage.add().await;
+        sleep(ms(100)).await;
+        [A, B, C].into_iter().for_each(|node| losses::rot_newest(&stage, node));
+        stage.probe().await;
+        assert_eq!(stage.current().await, Err(Error::Damaged));
+        stage.set_rules([current_after(1)]).await;
+        sleep(DAY * 5).await;
+        demand(stage.current().await, Err(Error::Damaged))?;
+        stage.erase(kept.id).await;
+        Ok(())
+    };
+    holds_with(with_short_days, enabled(scene));
+}
