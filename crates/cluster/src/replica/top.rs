@@ -7,6 +7,8 @@ use crate::entry::counts;
 use crate::key;
 use crate::message::{Op, Refusal, Reply, Response, Top};
 
+const MOST_PAGE_ENTRIES: usize = 1024;
+
 impl Handler<'_> {
     /// Serves a read of a name's [top](key::top) as one of the register that is there.
     pub(super) async fn serve_top(&self, top: &Key, op: &Op) -> Response {
@@ -24,6 +26,21 @@ impl Handler<'_> {
         // If it has vanished meanwhile, that does not show that the name has nothing.
         let top = Some(Top::new(id, reply)?).filter(|it| it.stat().is_some() || stat.is_none());
         top.map(|it| Reply::Top(Box::new(it))).ok_or(Refusal::Missing)
+    }
+
+    /// The highest version or marker of a name that has not been deleted.
+    pub(super) async fn highest_live(&self, null: &Key) -> Result<Option<Stat>, Refusal> {
+        let (mut rest, mut limit, mut newest) = (key::versions_of(null), 4, None);
+        while newest.is_none() && !rest.is_empty() {
+            let page = self.replica.store.scan(rest.start, Some(rest.end.clone()), limit).await?;
+            newest = page.entries.into_iter().find(|(_, stat)| stat.object.is_some());
+            rest.start = page.next.unwrap_or_else(|| rest.end.clone());
+            limit = MOST_PAGE_ENTRIES.min(limit * 4);
+        }
+        let held = self.replica.store.stat_with(null.clone(), self.prompt_sight()).await?;
+        let held = held.filter(|it| it.object.is_some()).map(|it| (null.clone(), it));
+        let position = |(register, stat): &(Key, Stat)| key::position(register, stat.version);
+        Ok(newest.into_iter().chain(held).max_by_key(position).map(|(_, stat)| stat))
     }
 
     /// The register and what it holds. If the name has nothing, that is its null version.

@@ -57,3 +57,24 @@ fn changing_the_tags_of_the_null_version_does_not_lift_it_above_a_conditional_pu
         stage.until_current(Ok(Some(newer))).await
     });
 }
+
+#[test]
+fn a_put_is_dated_after_a_conditional_put_that_stands_beneath_a_deleted_version() {
+    use crate::dates::clocks::set_clocks;
+    holds_once_enabled(async |stage| {
+        let client = stage.client(WRITER);
+        let date_s = async || {
+            let names = client.list_versions(KEY, 100).await.expect("all is well");
+            names[KEY][0].attributes.modified_ms / 1000
+        };
+        stage.add().await;
+        stage.erase(stage.add().await.id).await;
+        set_clocks(&stage, 60_000);
+        client.put_if(KEY, 300, stage.unchanged().await).await.expect("all is well");
+        let old_s = date_s().await;
+        set_clocks(&stage, 0);
+        stage.add().await;
+        assert!(date_s().await > old_s, "the new object passes for the old");
+        Ok(())
+    });
+}
