@@ -44,6 +44,8 @@ struct Stored {
     /// Whether that followed its own entry, as an expiry's must. A sweep that ends a rotten claim writes
     /// a tombstone where the members have no entry.
     was_found: bool,
+    /// The drives that had flushed it by then.
+    drives: BTreeSet<usize>,
     /// The conditional deletes that may have been written over it, and when each was first flushed.
     covered_by: Vec<(Position, Duration)>,
 }
@@ -130,8 +132,17 @@ impl Expiries {
             self.enter(world, version, due.max(deleted), None);
         }
 
+        // A failed put that rots on its one drive is made void. An expiry first finds its version on two.
+        let was_void = |at| {
+            let mut drives = version.drives.iter().filter_map(|&nth| world.drives().nth(nth));
+            version.drives.len() == 1
+                && drives.all(|(_, it)| it.is_harmed())
+                && !world.stacks.was_named(null, info.version_id, at)
+        };
         let is_ours = |&at: &Duration| {
-            version.was_found && !world.stacks.was_delete_sent(null, info.version_id, at)
+            version.was_found
+                && !was_void(at)
+                && !world.stacks.was_delete_sent(null, info.version_id, at)
         };
         let Some(deleted) = version.deleted.filter(is_ours) else { return Ok(()) };
         let covers = |it: &Stored| {
@@ -188,14 +199,16 @@ impl Expiries {
 
 /// Those of the usual bucket, by the key of each name's null version.
 fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
-    let mut states = Vec::from_iter(world.drives().flat_map(|(_, drive)| drive.past()));
-    states.sort_by_key(|it| it.since);
+    let pasts = world.drives().map(|(_, drive)| drive.past()).enumerate();
+    let mut states =
+        Vec::from_iter(pasts.flat_map(|(nth, past)| past.into_iter().map(move |it| (nth, it))));
+    states.sort_by_key(|(_, it)| it.since);
     let is_version = |it: Parsed| {
         it.bucket == world.bucket.id && matches!(it.kind, Kind::Object | Kind::Version)
     };
     let mut names = BTreeMap::<Key, Versions>::new();
     let mut conditional_deletes = BTreeMap::new();
-    for state in states {
+    for (drive, state) in states {
         for (register, stat) in
             state.in_use().entries.iter().filter(|it| Parsed::of(it.0).is_some_and(is_version))
         {
@@ -218,7 +231,7 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
                 }
                 continue;
             };
-            versions.entry(position).or_insert_with(|| {
+            let stored = versions.entry(position).or_insert_with(|| {
                 // Its date may be wrong, either way.
                 let dated =
                     ms(info.attributes.modified_ms.saturating_sub(DAWN_MS)).min(state.since);
@@ -233,9 +246,11 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
                     flushed: state.since,
                     deleted: None,
                     was_found: false,
+                    drives: BTreeSet::new(),
                     covered_by: Vec::new(),
                 }
             });
+            stored.drives.extend(stored.deleted.is_none().then_some(drive));
         }
     }
     for ((null, delete), flushed) in conditional_deletes {

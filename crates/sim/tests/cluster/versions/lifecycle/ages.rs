@@ -200,3 +200,19 @@ fn a_current_object_that_is_damaged_does_not_expire() {
     };
     holds_with(with_short_days, enabled(scene));
 }
+
+/// Its tombstone is just like that of an expiry.
+#[test]
+fn a_failed_put_that_rots_is_made_void_under_a_rule_and_no_other_version_goes() {
+    let scene = async |stage: Stage| {
+        stage.set_rules([lone_markers()]).await;
+        let kept = stage.add().await;
+        drop(stage.fail_put([B, C]).await);
+        losses::rot_newest(&stage, A);
+        stage.order(cairn_cluster::Operation::Scrub).await?;
+        stage.probe().await;
+        stage.until_left(&[kept.id, VersionId::Null]).await?;
+        stage.until_current(Ok(Some(kept.value))).await
+    };
+    assert!(holds_with(with_short_days, enabled(scene)).get("voided_partial_writes") > 0);
+}
