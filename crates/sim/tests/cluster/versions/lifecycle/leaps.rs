@@ -64,7 +64,7 @@ fn a_leap_is_waited_out_by_a_node_that_has_lost_its_folder() {
     is_waited_out(async |stage| {
         let machine = stage.machine(WRITER);
         machine.crash(Crash::Power);
-        machine.folder.replace(Files::default());
+        machine.folder().replace(Files::default());
         machine.start();
         set_all_clocks(stage, YEAR_MS);
     });
