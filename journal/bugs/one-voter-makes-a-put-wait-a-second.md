@@ -1,0 +1,34 @@
+# One voter that missed a vote makes a put wait for a second
+
+Kind: broken promise, and a test that failed now and then. Status: fixed. Found by: `no_request_through_the_other_nodes_fails_or_takes_a_second`; listed by the review of commit fa590a3d.
+
+## How it showed
+
+With one faulty node and right clocks, a put slept 0.94 s for its date's second to end, and then waited 55 ms for a mark. Any change that shifted the test's seeds could make it fail.
+
+## Cause
+
+Two writes share a second only if [it is fresh](clocks-reach-a-date-in-the-future.md) at every voter that was heard. A voter that has restarted or missed a vote calls nothing fresh.
+A write hears only the first quorum to answer, so the faulty node decided whenever it was quick.
+
+## Fix
+
+Before it waits, a write asks all voters again (`Dating::ask_every_voter`). If any quorum calls the second fresh, or has yet to see it, there is no wait. That quorum could as well have been the first to answer, so the rule for sharing a date is the same, and there is no new false 304.
+
+| Not built | Why |
+|---|---|
+| Commit at once, and delay only the answer | The wait itself can be a whole second, and readers would see a date in the future. |
+| Take the next second without waiting | That second is then shown early, so a write in it is no longer fresh, and has to wait instead. |
+| Give the object a date mark | With right clocks it would never get a 304 for its own date, and could get 409. |
+| Believe any one voter that was never behind | It needs a third state in the message, and so a feature level. |
+
+The other wait, for a bound on crowded-out dates, is as it was. It takes a restart within two seconds of thousands of deletes on one disk.
+
+## Test
+
+`one_voter_that_has_missed_a_vote_makes_no_write_wait_for_the_next_second` fails without the fix. The first test is unchanged.
+F1NUMBERS
+
+## Cost
+
+Three small calls, and at most `behind_after`, for a write that was about to wait, or a delete in its place. Other writes make no more calls.
