@@ -12,4 +12,5 @@
 | **Each disk notes all late arrivals as spans of dates, and two must agree** | Chosen. One rebuilt or absent member delays nothing while the other two answer. |
 
 A partition's note has one span for each day, and 32 at most. My first plan joined the oldest two. With late arrivals every day, nothing would then be over 32 days old, and a longer trash would never empty.
-It now joins the two that are closest for their age. In a test of ten years of daily arrivals, each seems at least half as old as it is.
+My second joined the two closest for their age, and the test showed the same fault: the oldest span was always among them, and crept forward.
+It now joins the two that together stand for the fewest days for their age. In a test of ten years of daily arrivals, each seems at least half as old as it is.

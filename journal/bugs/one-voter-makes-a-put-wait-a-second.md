@@ -27,7 +27,16 @@ The other wait, for a bound on crowded-out dates, is as it was. It takes a resta
 ## Test
 
 `one_voter_that_has_missed_a_vote_makes_no_write_wait_for_the_next_second` fails without the fix. The first test is unchanged.
-F1NUMBERS
+Its body was run on other seeds. It fails so seldom that a copy with a limit of 400 ms, which ends a run at its first slower request, tells more.
+
+| | Before | After |
+|---|--:|--:|
+| Of seeds 1,000 to 2,499, runs that fail | 0 | 0 |
+| Of seeds 3,000 to 3,999, runs with a request of over 400 ms | 481 | 38 |
+| Of those requests, over 1 s | 2 | 0 |
+| The slowest | 1.1 s | 0.72 s |
+
+Of the five slowest that are left, two met several faults in a row. Three still waited for their date, because two of the key's three disks had joined or reopened within that very second. No quorum can vouch for it then.
 
 ## Cost
 

@@ -130,13 +130,14 @@ impl LateArrivals {
         let new = Arrival { first_ms, last_ms, arrived_ms: now_ms };
         let todays = self.spans.pop_if(|it| !is_past(it.arrived_ms));
         self.spans.push(todays.map_or(new, |it| it.join(new)));
-        // Those two that are closest for their age, so that old arrivals go on growing older.
+        // A span stands for all days since the one before. The two are joined that stand for the
+        // fewest for their age, so that old arrivals go on growing older.
         let closeness = |&at: &usize| {
-            let [earlier_ms, later_ms] = [at - 1, at].map(|it| self.spans[it].arrived_ms);
+            let [earlier_ms, later_ms] = [at - 2, at].map(|it| self.spans[it].arrived_ms);
             u128::from(now_ms - later_ms) * 1024 / u128::from(later_ms.abs_diff(earlier_ms).max(1))
         };
         if self.spans.len() > MOST_SPANS
-            && let Some(at) = (1..self.spans.len()).max_by_key(closeness)
+            && let Some(at) = (2..self.spans.len()).max_by_key(closeness)
         {
             let later = self.spans.remove(at);
             self.spans[at - 1] = self.spans[at - 1].join(later);

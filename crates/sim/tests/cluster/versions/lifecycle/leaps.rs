@@ -15,21 +15,29 @@ fn set_all_clocks(stage: &Stage, error_ms: i64) {
     stage.machines().iter().for_each(|it| stage.set_wall_error_ms(it.id, error_ms));
 }
 
+fn with_long_days(layout: &mut Layout) {
+    with_versions(layout);
+    layout.has_locks = true;
+    (layout.config.lifecycle_day, layout.config.leap_wait) = (Day(LONG_DAY), LONG_DAY);
+    layout.config.upload_lifetime = ms(3_600_000);
+}
+
+/// Puts a version that is locked for 50 minutes.
+async fn add_retained(stage: &Stage) -> (Kept, Retention) {
+    let owner = stage.client(READER);
+    owner.lock_bucket(None).await.expect("all is well");
+    let (kept, until_ms) = (stage.add().await, SimRuntime::right_ms() + 3_000_000);
+    let retention = Retention { mode: RetentionMode::Compliance, until_ms };
+    let lock = LockChange::Retention(Some(retention), Bypass::default());
+    owner.change_lock(KEY, Some(kept.id), lock).await.expect("all is well");
+    (kept, retention)
+}
+
 /// All must be there for half a day after `leap`, and go once the leap has lasted.
 fn is_waited_out(leap: impl AsyncFn(&Stage) + Copy + Sync + 'static) {
-    let layout = |layout: &mut Layout| {
-        with_versions(layout);
-        layout.has_locks = true;
-        (layout.config.lifecycle_day, layout.config.leap_wait) = (Day(LONG_DAY), LONG_DAY);
-        layout.config.upload_lifetime = ms(3_600_000);
-    };
     let scene = async move |stage: Stage| {
         let owner = stage.client(READER);
-        owner.lock_bucket(None).await.expect("all is well");
-        let (kept, until_ms) = (stage.add().await, SimRuntime::right_ms() + 3_600_000);
-        let retention = Retention { mode: RetentionMode::Compliance, until_ms };
-        let lock = LockChange::Retention(Some(retention), Bypass::default());
-        owner.change_lock(KEY, Some(kept.id), lock).await.expect("all is well");
+        let (kept, retention) = add_retained(&stage).await;
         let mut upload = owner.create_upload("upload", 40).await.expect("all is well");
         stage.set_rules([current_after(1000)]).await;
         sleep(ms(2000)).await;
@@ -48,7 +56,7 @@ fn is_waited_out(leap: impl AsyncFn(&Stage) + Copy + Sync + 'static) {
         demand(owner.put_part(&mut upload, 10).await, Err(Error::NoSuchUpload))?;
         demand(owner.delete_version(KEY, kept.id).await, Ok(()))
     };
-    holds_with_and_thanks_to(layout, Rule::ExpiryWaitsOutLeaps, enabled(scene));
+    holds_with_and_thanks_to(with_long_days, Rule::ExpiryWaitsOutLeaps, enabled(scene));
 }
 
 #[test]
@@ -93,18 +101,8 @@ fn a_leap_is_waited_out_by_a_node_that_once_started_further_ahead() {
 /// Its own count is an hour behind, as if it had been off for that long.
 #[test]
 fn a_node_that_was_long_away_takes_the_time_from_those_that_have_counted_it() {
-    let layout = |layout: &mut Layout| {
-        with_versions(layout);
-        layout.has_locks = true;
-        (layout.config.lifecycle_day, layout.config.leap_wait) = (Day(LONG_DAY), LONG_DAY);
-    };
     let scene = async |stage: Stage| {
-        let owner = stage.client(READER);
-        owner.lock_bucket(None).await.expect("all is well");
-        let (kept, until_ms) = (stage.add().await, SimRuntime::right_ms() + 3_000_000);
-        let retention = Retention { mode: RetentionMode::Compliance, until_ms };
-        let lock = LockChange::Retention(Some(retention), Bypass::default());
-        owner.change_lock(KEY, Some(kept.id), lock).await.expect("all is well");
+        let (kept, _) = add_retained(&stage).await;
         sleep(ms(2000)).await;
         stage.machine(WRITER).crash(Crash::Power);
         set_all_clocks(&stage, 3_600_000);
@@ -114,5 +112,5 @@ fn a_node_that_was_long_away_takes_the_time_from_those_that_have_counted_it() {
         sleep(ms(3000)).await;
         demand(stage.client(WRITER).delete_version(KEY, kept.id).await, Ok(()))
     };
-    holds_with(layout, enabled(scene));
+    holds_with(with_long_days, enabled(scene));
 }
