@@ -37,6 +37,7 @@ Its body was run on other seeds. It fails so seldom that a copy with a limit of 
 | The slowest | 1.1 s | 0.72 s |
 
 Of the five slowest that are left, two met several faults in a row. Three still waited for their date, because two of the key's three disks had joined or reopened within that very second. No quorum can vouch for it then.
+With a limit of 750 ms, 2 of 3,000 further seeds had a slower request: 0.77 and 0.80 s.
 
 ## Cost
 
