@@ -70,6 +70,9 @@ impl Frame {
             Request::Upkeep(question) => format!("{question:?}"),
             Request::MapPiece { offset } => format!("MapPiece from byte {offset}"),
             Request::Clock => "Clock".into(),
+            Request::LifecycleDay => "LifecycleDay".into(),
+            Request::UploadLifetime => "UploadLifetime".into(),
+            Request::TimeLimit => "TimeLimit".into(),
             Request::Compact(through) => format!("Compact through {}", through.epoch),
             Request::Batch(batch) => {
                 let each =

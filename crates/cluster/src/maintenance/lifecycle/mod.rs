@@ -4,7 +4,6 @@
 //! proposes: a claim decides (`coordinator/versions/expire.rs`). So two disks that both take a
 //! partition for theirs only waste work, and a pass that is cut short needs no record.
 
-mod calendar;
 mod cursor;
 mod search;
 
@@ -16,12 +15,12 @@ use cairn_map::{Bucket, BucketId, Day, LifecycleRevision, Map};
 use futures::future::join_all;
 use xxhash_rust::xxh3::xxh3_64;
 
-use self::calendar::Calendar;
 use self::search::Search;
 use super::Maintenance;
 use crate::coordinator::Proposal;
 use crate::jobs::{Blocker, Job};
 use crate::message::Refusal;
+use crate::node::calendar::{LEAP_WARNING, TrustedTime};
 use crate::{Error, Instant, key};
 
 /// How often a disk looks whether a pass is due, and how often one that has failed is repeated.
@@ -45,8 +44,8 @@ pub(super) enum Filters {
     WithTags,
 }
 
-/// When each bucket's next pass is due, unless its rules change first.
-type Schedule = BTreeMap<BucketId, (LifecycleRevision, Instant)>;
+/// When each bucket's next pass is due, unless its rules or the length of a day change first.
+type Schedule = BTreeMap<BucketId, (LifecycleRevision, Day, Instant)>;
 
 impl Maintenance {
     pub(super) async fn keep_expiring(&self, filters: Filters) {
@@ -54,7 +53,7 @@ impl Maintenance {
             (&self.node, self.replica.disk, self.node.config.lifecycle_day);
         let name = if filters == Filters::WithTags { "lifecycle-by-tag" } else { "lifecycle" };
         let pause = LEAST_PAUSE.max(day / LOOKS_PER_DAY);
-        let (mut job, mut calendar, mut schedule) = (None, Calendar::new(node), Schedule::new());
+        let (mut job, mut schedule) = (None, Schedule::new());
         // The disks of a node that has just started must not all begin at once.
         let offset = xxh3_64(&disk.0.to_le_bytes()) as f64 / u64::MAX as f64;
         node.env.runtime.sleep(pause.mul_f64(offset)).await;
@@ -66,14 +65,24 @@ impl Maintenance {
             let job = job.get_or_insert_with(|| {
                 if day < Day::REAL.0 {
                     tracing::warn!(
-                        "{disk} expires objects early: `cluster.lifecycle_day` is {day:?}"
+                        "`cluster.lifecycle_day` is {day:?}; if most nodes have that, {disk} \
+                         expires objects early"
                     );
                 }
                 node.disk_job(name, disk, "versions")
             });
-            match calendar.now_ms(node).await {
-                Ok(now_ms) => Box::pin(self.make_passes(job, filters, now_ms, &mut schedule)).await,
-                Err(reason) => job.fail(reason),
+            let Ok(now) = Box::pin(node.trusted_time()).await else {
+                job.fail("no other node tells the time");
+                continue;
+            };
+            Box::pin(self.make_passes(job, filters, now, &mut schedule)).await;
+            if now.is_held_back() {
+                job.fail(LEAP_WARNING);
+            } else if now.day().0 != day {
+                job.fail(
+                    "`cluster.lifecycle_day` is ignored, as other nodes do not confirm it; give all \
+                     nodes the same, and run `cairn admin raise-level` after an upgrade",
+                );
             }
         }
     }
@@ -84,21 +93,28 @@ impl Maintenance {
     }
 
     /// Makes the passes that are due.
-    async fn make_passes(&self, job: &Job, filters: Filters, now_ms: u64, schedule: &mut Schedule) {
+    async fn make_passes(
+        &self,
+        job: &Job,
+        filters: Filters,
+        now: TrustedTime,
+        schedule: &mut Schedule,
+    ) {
         if self.confirm_rules().await.is_err() {
             return job.fail("most nodes must first confirm the rules");
         }
-        let (began, day) = (self.node.now(), self.node.config.lifecycle_day);
-        let midnight = began + Duration::from_millis(day.midnight_after(now_ms, 0) - now_ms);
+        let (began, day) = (self.node.now(), now.day());
+        let midnight = began + now.until_midnight();
         let map = self.node.map();
-        schedule
-            .retain(|&id, (rules, due)| map.lifecycle_revision(id) == Some(*rules) && began < *due);
+        schedule.retain(|&id, (rules, by, due)| {
+            map.lifecycle_revision(id) == Some(*rules) && *by == day && began < *due
+        });
         for bucket in map.buckets().filter(|it| filters.rules_of(it).next().is_some()) {
             let rules = map.lifecycle_revision(bucket.id);
             let Some(rules) = rules.filter(|_| !schedule.contains_key(&bucket.id)) else {
                 continue;
             };
-            let search = Search::new(self, (bucket, rules), filters, now_ms);
+            let search = Search::new(self, (bucket, rules), filters, now);
             let outcome = self.pass(job, search).await;
             job.set_left(0);
             let due = match outcome {
@@ -111,7 +127,7 @@ impl Maintenance {
                     midnight.min(self.node.now() + day.0 / RETRIES_PER_DAY)
                 }
             };
-            schedule.insert(bucket.id, (rules, due));
+            schedule.insert(bucket.id, (rules, day, due));
         }
     }
 
