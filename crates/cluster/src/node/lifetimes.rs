@@ -12,10 +12,10 @@ use crate::message::{Reply, Request};
 
 impl Node {
     /// The day by which lifecycle rules are applied: this node's setting if most of a few nodes have
-    /// the same, and otherwise a real one.
+    /// the same or it makes nothing early, and otherwise a real one.
     pub(super) async fn agreed_day(self: &Arc<Self>) -> Day {
         let own = self.config.lifecycle_day;
-        let is_agreed = own == Day::REAL
+        let is_agreed = own.0 >= Day::REAL.0
             || !self.peek_map().obeys(Rule::LifetimesAreAgreed)
             || self.median_settings(|| Request::LifecycleDay, own.0).await == Some([own.0; 2]);
         if is_agreed { own } else { Day::REAL }

@@ -111,8 +111,12 @@ impl Host {
                 self.follower().propose_together(changes, is_safe).await??;
                 if let Operation::ForgetNode(node) = operation {
                     let registry = &self.node.env.registry;
-                    if let Some(last) = registry.reports(Some(node)).await?.pop() {
-                        registry.report(node, Some(last.revision), None).await?;
+                    while let Some(last) = registry.reports(Some(node)).await?.pop() {
+                        match registry.report(node, Some(last.revision), None).await {
+                            // It reports until it hears that it is forgotten.
+                            Err(cairn_map::registry::Error::Conflict) => {}
+                            removed => return Ok(removed?),
+                        }
                     }
                 }
                 Ok(())
