@@ -46,6 +46,11 @@ pub fn copy_offsets(disk_bytes: u64) -> [u64; 4] {
     [first, second, first + COPY_BYTES as u64, second + COPY_BYTES as u64]
 }
 
+/// The same for a device of any size. On one that is too small for a disk, some lie beyond its end.
+pub fn superblock_offsets(device_bytes: u64) -> [u64; 4] {
+    copy_offsets(device_bytes.max(AREA_BYTES as u64))
+}
+
 /// Whether `sector` is the first of some superblock.
 pub fn is_start(sector: &[u8]) -> bool {
     sector.starts_with(&MAGIC)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
-use cairn_cluster::{Diagnosis, Release, key};
+use cairn_cluster::{Diagnosis, Release, can_forget, key};
 use cairn_map::{Disk, Map, PartitionId, Presence, Public};
 use cairn_store::Stat;
 use futures::{StreamExt, stream};
@@ -105,7 +105,7 @@ async fn node_status(
         let age = |it: &Disk| (!it.is_lost(), it.opened_at, it.id);
         let latest = !map.disks_of(node.id).any(|it| it.path == disk.path && age(it) > age(disk));
         let seen = local.extract_if(.., |seen| latest && seen.path == *disk.path).next();
-        disks.push(disk_status(disk, seen));
+        disks.push(disk_status(map, disk, seen));
     }
     disks.extend(local.into_iter().map(|seen| DiskStatus {
         id: None,
@@ -139,7 +139,7 @@ fn shortest_first(name: &str) -> (usize, String) {
     (name.len(), name.into())
 }
 
-fn disk_status(disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
+fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
     let scrubbed_percent = seen.as_ref().and_then(|seen| seen.scrubbed_percent);
     let (fill_bytes, mut problem) =
         seen.map(|seen| (seen.fill_bytes, seen.problem)).unwrap_or_default();
@@ -150,9 +150,9 @@ fn disk_status(disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
             DiskState::Lost
         }
         Presence::GivenUp => DiskState::GivenUp,
-        _ if disk.draining && disk.partitions.is_empty() => DiskState::Drained,
+        _ if disk.draining && can_forget(map, disk) => DiskState::Drained,
         Presence::Silent => DiskState::Silent,
-        Presence::Up if used_bytes.is_none() => DiskState::Silent,
+        Presence::Up if used_bytes.is_none() || problem.is_some() => DiskState::Silent,
         Presence::Up if disk.draining => DiskState::Draining,
         Presence::Up if disk.unsynced.is_empty() && disk.behind.is_empty() => DiskState::Up,
         Presence::Up => DiskState::CatchingUp,

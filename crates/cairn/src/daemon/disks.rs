@@ -41,7 +41,7 @@ pub struct LocalDisk {
     pub path: PathBuf,
     /// Why it does not serve.
     pub problem: Option<String>,
-    /// Only if it serves.
+    /// Only if it is open.
     #[serde(skip)]
     pub stats: Option<Stats>,
     #[serde(skip)]
@@ -180,14 +180,19 @@ impl Daemon {
         let devices = self.devices.by_path.lock().clone();
         let disks = devices.into_iter().map(|(path, device)| {
             let state = states.get(&*path.to_string_lossy()).unwrap_or(&DiskState::Opening);
-            let stats = match state {
-                DiskState::Serving(id) => host.replica(*id).map(|replica| replica.store.stats()),
-                _ => None,
+            let (stats, fault) = match *state {
+                DiskState::Serving(id) => {
+                    (host.replica(id).map(|replica| replica.store.stats()), host.drive_fault(id))
+                }
+                _ => (None, None),
             };
             LocalDisk {
                 path,
                 usage: device.as_ref().ok().and_then(|device| device.upgrade()?.usage()),
-                problem: stats.is_none().then(|| device.err().unwrap_or_else(|| state.to_string())),
+                problem: stats
+                    .is_none()
+                    .then(|| device.err().unwrap_or_else(|| state.to_string()))
+                    .or(fault),
                 fill_bytes: stats.as_ref().map(|stats| (stats.used_bytes, stats.capacity_bytes)),
                 scrubbed_percent: stats.as_ref().and_then(|stats| stats.scrubbed_percent),
                 stats,

@@ -26,6 +26,7 @@ mod runbook;
 mod secrets;
 mod setup;
 mod signals;
+mod true_words;
 mod two_histories;
 mod upgrades;
 mod usage;

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_map::{Change, Disk, DiskId, Map, NodeId, Presence, registry};
+use cairn_map::{Change, Map, NodeId, Presence, registry};
 
 use super::Host;
-use crate::NodeReport;
+use super::fitness::{Fault, place};
 use crate::message::Answer;
 
 impl Host {
@@ -32,7 +32,10 @@ impl Host {
         };
         let fault = |id| {
             let disk = map.seated(id);
-            report_of(disk.node).map_or_else(Some, |report| reported_fault(disk, report))
+            match report_of(disk.node) {
+                Ok(report) => Fault::of(disk, report).map(|fault| fault.to_string()),
+                Err(absence) => Some(absence.to_owned()),
+            }
         };
 
         let mut risks = Vec::new();
@@ -49,7 +52,7 @@ impl Host {
                     format!("{place} shares {count} partitions with another disk that would stop")
                 }
                 false => {
-                    let fault = fault(disk).unwrap_or("has yet to catch up");
+                    let fault = fault(disk).unwrap_or("has yet to catch up".into());
                     format!("{count} partitions would need {place}, which {fault}")
                 }
             });
@@ -91,20 +94,4 @@ pub(super) fn needed_nodes(map: &Map) -> impl Iterator<Item = String> {
              disk; they take no writes and cannot be rebuilt without it, so bring it back now"
         ))
     })
-}
-
-/// What keeps `disk` from standing in for another, by its node's own word.
-fn reported_fault(disk: &Disk, report: &NodeReport) -> Option<&'static str> {
-    match report.disk(disk.id).filter(|it| it.serving && it.opened_at == disk.opened_at) {
-        None => Some("is not serving"),
-        Some(it) if it.unfit || report.cannot_save => Some("can take no writes"),
-        Some(it) if it.lacks_room => Some("is full"),
-        Some(it) if it.damaged > 0 => Some("has damaged objects to repair"),
-        Some(_) => None,
-    }
-}
-
-fn place(map: &Map, disk: DiskId) -> String {
-    let Disk { node, path, .. } = map.seated(disk);
-    format!("{disk} ({path} on {})", map.node(*node).map_or("?", |node| &node.name))
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cairn_map::{Change, DiskId, Loss, Map, NodeId, PartitionId, Presence, Refusal, placement};
+use cairn_map::{
+    Change, Disk, DiskId, Loss, Map, NodeId, PartitionId, Presence, Refusal, placement,
+};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -105,7 +107,7 @@ impl Host {
                 let asked = operation.clone();
                 let is_safe = move |map: &Map| match &drain {
                     Some((disks, bytes)) => Ok(placement::check_removal(map, disks, *bytes)?),
-                    None => check_rebuild(&asked, map).and_then(|()| check_hand_over(&asked, map)),
+                    None => check_forgetting(&asked, map),
                 };
                 let changes = changes_for(&operation, &map);
                 self.follower().propose_together(changes, is_safe).await??;
@@ -126,6 +128,16 @@ impl Host {
         let silent = nodes.iter().zip(answers.await).find(|(_, answer)| answer.is_none());
         silent.map_or(Ok(()), |(&node, _)| Err(OperationError::unanswered(&self.node.map(), node)))
     }
+}
+
+/// Whether the cluster needs nothing more of `disk`, so that it can be forgotten and pulled.
+pub fn can_forget(map: &Map, disk: &Disk) -> bool {
+    disk.partitions.is_empty()
+        && check_forgetting(&Operation::ForgetDisks(vec![disk.id]), map).is_ok()
+}
+
+fn check_forgetting(operation: &Operation, map: &Map) -> Result<(), Refusal> {
+    check_rebuild(operation, map).and_then(|()| check_hand_over(operation, map))
 }
 
 /// While a rebuilt map may lack members, the disks that it has are what tells those from disks that

@@ -1,4 +1,4 @@
-//! Noticing a drive that has stopped answering, and gives no error, or that has left its path.
+//! Noticing a drive that has stopped answering, has died while nobody used it, or has left its path.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -7,11 +7,15 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use cairn_disk::{Activity, Command, Device, Io, IoId, Priority, SECTOR_BYTES, Sink};
-use futures::future::{Either, select};
+use futures::future::{Either, OptionFuture, join, select};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use crate::{Runtime, Upkeep};
+
+/// How often each copy of the superblock must fail to be read, so that passing errors condemn no drive.
+const PROBE_PASSES: usize = 3;
+const PROBE: IoId = IoId(u64::MAX);
 
 /// A device, and whether its requests end in time.
 ///
@@ -25,6 +29,11 @@ pub(in crate::upkeep) struct Watchdog {
     is_hung: AtomicBool,
     has_hung: Notify,
     is_displaced: AtomicBool,
+    is_unreadable: AtomicBool,
+    /// When the last read was submitted, by the device's clock.
+    read_at: Mutex<Duration>,
+    /// Held by whoever [looks afresh](Self::look_afresh).
+    looking: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -38,7 +47,18 @@ struct Cohort {
 impl Watchdog {
     pub fn new(device: Arc<dyn Device>) -> Arc<Self> {
         let (recent, checked, is_hung, has_hung, is_displaced) = Default::default();
-        Arc::new(Self { device, recent, checked, is_hung, has_hung, is_displaced })
+        let (is_unreadable, read_at, looking) = Default::default();
+        Arc::new(Self {
+            device,
+            recent,
+            checked,
+            is_hung,
+            has_hung,
+            is_displaced,
+            is_unreadable,
+            read_at,
+            looking,
+        })
     }
 
     /// Whether the last check failed. A drive that answers once a minute never passes one.
@@ -49,6 +69,49 @@ impl Watchdog {
     /// Whether its path no longer led to it at the last check. It would be missing at the next start.
     pub fn is_displaced(&self) -> bool {
         self.is_displaced.load(SeqCst)
+    }
+
+    /// Whether every read of the last probe failed.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_unreadable.load(SeqCst)
+    }
+
+    /// Probes the drive, unless it was read within `max_age`. The store judges its own reads.
+    pub async fn look_afresh(&self, max_age: Duration) {
+        let _turn = self.looking.lock().await;
+        let age = self.now().saturating_sub(*self.read_at.lock());
+        if age >= max_age && !self.is_hung() {
+            self.probe().await;
+        }
+    }
+
+    /// Reads the copies of the superblock until one can be read. The first is submitted at once.
+    fn probe(&self) -> impl Future<Output = ()> {
+        let offsets = cairn_store::superblock_offsets(self.size_bytes()).repeat(PROBE_PASSES);
+        let mut reads = offsets.into_iter().map(|offset| self.can_read(offset));
+        let first = reads.next();
+        async move {
+            for read in first.into_iter().chain(reads) {
+                if read.await == Ok(true) {
+                    return self.is_unreadable.store(false, SeqCst);
+                }
+            }
+            if !self.is_unreadable.swap(true, SeqCst) {
+                tracing::warn!(path = "disk-unreadable", "a drive fails every read");
+            }
+        }
+    }
+
+    fn can_read(&self, offset: u64) -> oneshot::Receiver<bool> {
+        let (tell, outcome) = oneshot::channel();
+        let tell = Mutex::new(Some(tell));
+        let sink: Sink = Arc::new(move |completion| {
+            tell.lock().take().map(|tell| tell.send(completion.result.is_ok()));
+        });
+        let command = Command::Read { offset, len: SECTOR_BYTES };
+        let (priority, activity) = (Priority::Foreground, Activity::Scrub);
+        self.submit(Io { id: PROBE, command, priority, activity }, &sink);
+        outcome
     }
 
     /// Whether every request has ended.
@@ -75,19 +138,16 @@ impl Watchdog {
     pub async fn watch(&self, runtime: &dyn Runtime, upkeep: &Upkeep) {
         loop {
             runtime.sleep(upkeep.silent_after).await;
-            if !self.recent.lock().has_read.load(SeqCst) {
-                let command = Command::Read { offset: 0, len: SECTOR_BYTES };
-                let (priority, activity) = (Priority::Foreground, Activity::Scrub);
-                let ignore: Sink = Arc::new(drop);
-                self.submit(Io { id: IoId(u64::MAX), command, priority, activity }, &ignore);
-            }
+            let is_unproven = !self.recent.lock().has_read.load(SeqCst) || self.is_unreadable();
+            let probe = OptionFuture::from(is_unproven.then(|| self.probe()));
             let cohort = self.due();
-            let is_late = runtime.within(upkeep.work_timeout(), cohort.ended()).await.is_none();
+            let mut check = pin!(join(probe, cohort.ended()));
+            let is_late = runtime.within(upkeep.work_timeout(), &mut check).await.is_none();
             self.is_hung.store(is_late, SeqCst);
             if is_late {
                 tracing::warn!(path = "disk-hangs", "a drive has stopped answering");
                 self.has_hung.notify_waiters();
-                cohort.ended().await;
+                check.await;
             }
             // This blocks, so it is asked only of a drive that has just answered.
             self.is_displaced.store(!self.is_in_place(), SeqCst);
@@ -137,10 +197,15 @@ impl Device for Watchdog {
         if matches!(io.command, Command::Yield(_)) {
             return self.device.submit(io, sink);
         }
+        let is_read = matches!(io.command, Command::Read { .. });
+        if is_read {
+            *self.read_at.lock() = self.now();
+        }
         let cohort = {
             let recent = self.recent.lock();
             recent.submitted.fetch_add(1, SeqCst);
-            recent.has_read.fetch_or(matches!(io.command, Command::Read { .. }), SeqCst);
+            // Whoever asked for a probe may not have waited for its end.
+            recent.has_read.fetch_or(is_read && io.id != PROBE, SeqCst);
             recent.clone()
         };
         let sink = sink.clone();

@@ -1,0 +1,64 @@
+//! Whether a disk counts as a good copy. "Whole", "safe to stop" and the metrics all go by this.
+
+use std::fmt;
+
+use cairn_map::{Disk, DiskId, Map};
+use futures::future::join_all;
+
+use super::Host;
+use crate::{DiskReport, NodeReport};
+
+/// What keeps a disk from standing in for another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fault {
+    NotServing,
+    Unfit,
+    Damaged(u64),
+    /// What it has is good, so the cluster may be whole.
+    Full,
+}
+
+impl Fault {
+    /// By the word of the disk's own node.
+    pub fn of(disk: &Disk, report: &NodeReport) -> Option<Self> {
+        match report.disk(disk.id).filter(|it| it.serving && it.opened_at == disk.opened_at) {
+            None => Some(Self::NotServing),
+            Some(it) if it.unfit || report.cannot_save => Some(Self::Unfit),
+            Some(&DiskReport { damaged: count @ 1.., .. }) => Some(Self::Damaged(count)),
+            Some(it) => it.lacks_room.then_some(Self::Full),
+        }
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NotServing => f.write_str("is not serving"),
+            Self::Unfit => f.write_str("can take no writes"),
+            Self::Damaged(count) => write!(f, "has {count} damaged objects to repair"),
+            Self::Full => f.write_str("is full"),
+        }
+    }
+}
+
+/// Where an operator finds a disk.
+pub(super) fn place(map: &Map, disk: DiskId) -> String {
+    let Disk { node, path, .. } = map.seated(disk);
+    format!("{disk} ({path} on {})", map.node(*node).map_or("?", |node| &node.name))
+}
+
+impl Host {
+    /// A report for an operator who is about to act on it. An idle drive may have died since it was
+    /// last read, so each is read first. One that is slow to answer is left to its watchdog.
+    pub(super) async fn fresh_report(&self) -> NodeReport {
+        let (serving, moment) = (self.serving.lock().clone(), self.upkeep.peer_timeout / 5);
+        let looks = serving.values().map(|disk| disk.watchdog.look_afresh(moment));
+        self.node.env.runtime.within(moment, join_all(looks)).await;
+        self.report()
+    }
+
+    /// Why a disk that this node has open counts as no good copy.
+    pub fn drive_fault(&self, disk: DiskId) -> Option<String> {
+        self.serving.lock().get(&disk)?.drive_fault()
+    }
+}
