@@ -1,5 +1,5 @@
-//! The admin endpoint. Health, metrics and the console's own files are open to all;
-//! everything else needs the token.
+//! The admin endpoint. Health, metrics and the console's own files are open to all, and name no
+//! bucket or object. Everything else needs the token.
 
 mod access;
 pub mod api;
@@ -17,11 +17,11 @@ mod usage;
 use std::sync::Arc;
 
 use axum::extract::{Query, Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::from_fn_with_state;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use cairn_cluster::Sender;
 use cairn_s3::{Clients, Connection, Handler, Limits, Listener};
 use hyper::body::Incoming;
@@ -70,14 +70,11 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .merge(plots::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
-        .layer(from_fn_with_state(guard, token::check));
+        .layer(from_fn_with_state(guard.clone(), token::check));
     let all = Router::new()
         .route(READY_PATH, get(ready))
         .route(WHOLE_PATH, get(whole))
-        .route(
-            "/metrics",
-            get(async move || ([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics.render())),
-        )
+        .route("/metrics", get(scrape).with_state((guard, metrics)))
         .merge(console::routes())
         .merge(objects::download_route(tickets))
         .merge(guarded)
@@ -106,12 +103,24 @@ fn unavailable(error: anyhow::Error) -> (StatusCode, String) {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"))
 }
 
+/// A wrong token gets the open page, so that a change of the token blinds no monitor.
+async fn scrape(
+    State((guard, metrics)): State<(Arc<token::Guard>, Metrics)>,
+    Extension(connection): Extension<Arc<Connection>>,
+    headers: HeaderMap,
+) -> impl IntoResponse {
+    let has_token =
+        headers.contains_key(header::AUTHORIZATION) && guard.admits(&headers, &connection).await;
+    let page = if has_token { metrics.render_with_private() } else { metrics.render() };
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
+}
+
 async fn ready(State(daemon): Shared) -> Answer<&'static str> {
     daemon.readiness().map(|()| "ready\n").map_err(unavailable)
 }
 
 async fn whole(State(daemon): Shared) -> Answer<&'static str> {
-    let troubles = daemon.diagnose().await.map_err(unavailable)?.troubles;
+    let troubles = daemon.diagnose().await.map_err(unavailable)?.public_troubles();
     if troubles.is_empty() {
         Ok("whole\n")
     } else {

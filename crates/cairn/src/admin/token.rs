@@ -9,7 +9,7 @@ use std::time::Duration;
 use aws_lc_rs::constant_time::verify_slices_are_equal;
 use axum::Extension;
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cairn_net::Incidents;
@@ -41,6 +41,22 @@ impl Guard {
             wrong_tokens: Incidents::new("a request to the admin port had a wrong token", counter),
         })
     }
+
+    /// Whether a request has the token. A no is counted, and comes slowly.
+    pub async fn admits(&self, headers: &HeaderMap, connection: &Arc<Connection>) -> bool {
+        let shown = headers.get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
+        if verify_slices_are_equal(shown, self.expected.as_bytes()).is_ok() {
+            connection.admit();
+            return true;
+        }
+        self.wrong_tokens.report(connection);
+        let turn = async {
+            let _turn = self.turn.lock().await;
+            sleep(TURN).await;
+        };
+        connection.hold_back(timeout(LONGEST_DELAY, turn)).await;
+        false
+    }
 }
 
 /// Passes on only requests that have the token.
@@ -50,18 +66,9 @@ pub async fn check(
     request: Request,
     next: Next,
 ) -> Response {
-    let shown =
-        request.headers().get(header::AUTHORIZATION).map_or(&[][..], |value| value.as_bytes());
-    if verify_slices_are_equal(shown, guard.expected.as_bytes()).is_ok() {
-        connection.admit();
+    if guard.admits(request.headers(), &connection).await {
         return next.run(request).await;
     }
-    guard.wrong_tokens.report(&connection);
-    let turn = async {
-        let _turn = guard.turn.lock().await;
-        sleep(TURN).await;
-    };
-    connection.hold_back(timeout(LONGEST_DELAY, turn)).await;
     let advice = "send the contents of the node's `admin_token_file` as a bearer token\n";
     (StatusCode::UNAUTHORIZED, [(header::WWW_AUTHENTICATE, "Bearer")], advice).into_response()
 }

@@ -56,32 +56,44 @@ impl Figures {
     }
 }
 
-#[derive(Debug, Clone, Default)]
-struct BucketMetrics(Arc<Mutex<Option<Figures>>>);
+type Latest = Arc<Mutex<Option<Figures>>>;
+
+#[derive(Debug)]
+struct Totals(Latest);
+
+#[derive(Debug)]
+struct EachBucket(Latest);
 
 impl Metrics {
     /// Counts in the background, so that a scrape waits for no other node.
     pub async fn keep_counting_buckets(self, host: Arc<Host>) {
-        let latest = BucketMetrics::default();
-        self.registry().register_collector(Box::new(latest.clone()));
+        let latest = Latest::default();
+        self.registry().register_collector(Box::new(Totals(latest.clone())));
+        self.private.lock().register_collector(Box::new(EachBucket(latest.clone())));
         loop {
             tokio::time::sleep(host.quota_period() * PERIODS).await;
             let usage = if host.is_controller() { host.usage().await } else { None };
-            *latest.0.lock() = usage.map(|it| Figures::of(&host.node().map(), &it));
+            *latest.lock() = usage.map(|it| Figures::of(&host.node().map(), &it));
         }
     }
 }
 
-impl Collector for BucketMetrics {
+impl Collector for Totals {
     fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
-        let Some(Figures { named, total, at_quota, uncounted_partitions }) = &*self.0.lock() else {
+        let Some(Figures { total, at_quota, uncounted_partitions, .. }) = &*self.0.lock() else {
             return Ok(());
         };
         gauge(&mut out, "usage_objects", "Objects in all buckets", total.objects)?;
         gauge(&mut out, "usage_bytes", "Bytes in all buckets, of one copy", total.bytes)?;
         let help = "Partitions that the counts of buckets leave out";
         gauge(&mut out, "usage_uncounted_partitions", help, *uncounted_partitions)?;
-        gauge(&mut out, "buckets_at_quota", "Buckets that refuse new data", *at_quota)?;
+        gauge(&mut out, "buckets_at_quota", "Buckets that refuse new data", *at_quota)
+    }
+}
+
+impl Collector for EachBucket {
+    fn encode(&self, mut out: DescriptorEncoder) -> fmt::Result {
+        let Some(Figures { named, .. }) = &*self.0.lock() else { return Ok(()) };
         for (name, help, read) in BUCKET_METRICS {
             let mut family = out.encode_descriptor(name, help, None, Gauge)?;
             for (bucket, value) in named.iter().filter_map(|it| Some((&*it.0.name, read(it)?))) {

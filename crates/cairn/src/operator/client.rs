@@ -64,8 +64,13 @@ impl AdminClient {
     }
 
     fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        Ok(serde_json::from_str(&self.text_with_token(path)?)?)
+    }
+
+    /// Like [`text`](Self::text), for any path.
+    pub fn text_with_token(&self, path: &str) -> Result<String> {
         let request = self.agent(QUESTION_TIMEOUT)?.get(format!("{}{path}", self.url));
-        self.parse(request.header("authorization", &self.authorization).call())
+        self.read(request.header("authorization", &self.authorization).call())
     }
 
     pub(crate) fn locate(&self, name: &ObjectName) -> Result<Location> {

@@ -277,9 +277,17 @@ impl Cluster {
         .map_err(|error| format!("{error:#}"))
     }
 
+    /// A node's metrics, as they are shown to the holder of `token`.
+    pub fn metrics_with(&self, node: usize, token: &str) -> String {
+        let Manifest { nodes, authority_file, .. } = &self.manifest;
+        AdminClient::new(&nodes[node].admin, token, authority_file.as_deref())
+            .text_with_token("/metrics")
+            .unwrap()
+    }
+
     /// The sum of a node's metrics that begin with `name`.
     pub fn metric(&self, node: usize, name: &str) -> u64 {
-        let page = self.admin_text(node, "/metrics").unwrap();
+        let page = self.metrics_with(node, &self.manifest.admin_token);
         let lines = page.lines().filter(|line| line.starts_with(name));
         lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
     }

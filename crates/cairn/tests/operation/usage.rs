@@ -57,3 +57,30 @@ fn counts_and_a_quota_outlast_a_dead_node_and_a_restart_of_all() {
         (report["buckets"][1]["bytes"] == 39 * 1024 + 1).then_some(()).ok_or(text)
     });
 }
+
+#[test]
+fn the_metrics_name_a_bucket_only_to_the_holder_of_the_token() {
+    let cluster = Cluster::dev(&["--disks", "1"]);
+    let s3 = cluster.s3(0, "merger-plans");
+    s3.create_bucket().unwrap();
+    s3.put("key", b"data").unwrap();
+    let controller = eventually("a count", || {
+        let has_counted = |&node: &usize| {
+            let page = cluster.metrics_with(node, &cluster.manifest.admin_token);
+            let open = [
+                cluster.admin_text(node, "/metrics").unwrap(),
+                cluster.metrics_with(node, "wrong"),
+            ];
+            assert!(!open.concat().contains("merger-plans"));
+            assert!(page.ends_with("# EOF\n") && page.matches("# EOF").count() == 1);
+            page.contains("cairn_bucket_bytes{bucket=\"merger-plans\"} 4\n")
+                && open.iter().all(|it| it.contains("cairn_usage_bytes 4\n"))
+        };
+        (0..3).find(has_counted).ok_or_else(String::new)
+    });
+    let wrong_tokens = || cluster.metric(controller, "cairn_admin_wrong_tokens");
+    let before = wrong_tokens();
+    cluster.admin_text(controller, "/metrics").unwrap();
+    cluster.metrics_with(controller, "wrong");
+    assert_eq!(wrong_tokens(), before + 1);
+}
