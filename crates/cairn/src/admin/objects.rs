@@ -11,9 +11,12 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
-use cairn_cluster::{Address, ByteRange, Error, ListQuery, ListedVersion};
-use cairn_map::Versioning;
-use futures::StreamExt;
+use bytes::Bytes;
+use cairn_cluster::{
+    Address, ByteRange, Coordinator, Error, ListQuery, ListedVersion, Put, Sender,
+};
+use cairn_map::{Bucket, Versioning};
+use futures::{Stream, StreamExt};
 use md5::{Digest, Md5};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
@@ -96,7 +99,7 @@ fn address<'a>(name: &'a str, version: Option<&str>) -> Answer<Address<'a>> {
     Ok(Address { name, version_id: version.map(str::parse).transpose().map_err(refused)? })
 }
 
-fn refused(error: Error) -> (StatusCode, String) {
+pub(super) fn refused(error: Error) -> (StatusCode, String) {
     let status = match error {
         Error::NoSuchBucket
         | Error::NoSuchKey
@@ -176,11 +179,73 @@ async fn link(
     }
 }
 
-async fn delete(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<()> {
+#[derive(Deserialize)]
+struct Promise {
+    /// Whether the operator was told that the delete can be undone.
+    #[serde(default)]
+    keep_versions: bool,
+}
+
+async fn delete(
+    State(daemon): Shared,
+    Query(name): Query<ObjectName>,
+    Query(promise): Query<Promise>,
+) -> Answer<()> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
     tracing::info!(?name, "an operator deletes an object");
-    coordinator.delete(&bucket, &name.key).await.map(drop).map_err(refused)
+    let delete = coordinator.delete(&bucket, &name.key);
+    write(coordinator, &bucket, promise.keep_versions, delete).await.map(drop)
+}
+
+/// Carries out a put or a delete. If it is to `keep_versions`, it acts only while versioning is enabled.
+pub(super) async fn write<T>(
+    coordinator: &Arc<Coordinator>,
+    bucket: &Bucket,
+    keep_versions: bool,
+    write: impl Future<Output = Result<T, Error>>,
+) -> Answer<T> {
+    let (node, id, changes) = (coordinator.node().clone(), bucket.id, bucket.mode_changes);
+    let is_wanted = move || {
+        let mode = node.peek_map().bucket(id).map(|it| (it.settings.versioning, it.mode_changes));
+        !keep_versions || mode == Some((Versioning::Enabled, changes))
+    };
+    match Sender::only_while(is_wanted.clone()).scope(write).await {
+        Err(_) if !is_wanted() => {
+            let why = "the bucket's versioning has changed, so this was stopped before it destroyed \
+                       anything; begin again\n";
+            Err((StatusCode::PRECONDITION_FAILED, why.into()))
+        }
+        outcome => outcome.map_err(refused),
+    }
+}
+
+/// Gives `put` the rest of a request's body, and shows each piece to `digest`.
+pub(super) async fn receive(
+    daemon: &Daemon,
+    bucket: &Bucket,
+    mut pieces: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
+    put: &mut Put,
+    mut digest: impl FnMut(&[u8]),
+) -> Answer<()> {
+    if bucket.has_reached_quota() {
+        let why = "the bucket has reached its quota; delete objects, or raise it\n";
+        return Err((StatusCode::FORBIDDEN, why.into()));
+    }
+    while let Some(piece) = next_piece(daemon, &mut pieces).await? {
+        digest(&piece);
+        put.write(piece).await.map_err(refused)?;
+    }
+    Ok(())
+}
+
+pub(super) async fn next_piece(
+    daemon: &Daemon,
+    pieces: &mut (impl Stream<Item = Result<Bytes, axum::Error>> + Unpin),
+) -> Answer<Option<Bytes>> {
+    let stalled = |_| (StatusCode::REQUEST_TIMEOUT, "the upload stopped coming\n".into());
+    let piece = timeout(daemon.limits().stall, pieces.next()).await.map_err(stalled)?;
+    piece.transpose().map_err(|error| unavailable(error.into()))
 }
 
 async fn upload(
@@ -191,23 +256,12 @@ async fn upload(
 ) -> Answer<()> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
-    if bucket.has_reached_quota() {
-        let why = "the bucket has reached its quota; delete objects, or raise it\n";
-        return Err((StatusCode::FORBIDDEN, why.into()));
-    }
     let size_bytes =
         headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     let size_bytes =
         size_bytes.ok_or((StatusCode::LENGTH_REQUIRED, "say how long it is\n".into()))?;
     let (mut put, mut digest) = (coordinator.put(&bucket, &name.key, size_bytes), Md5::new());
-    let mut pieces = body.into_data_stream();
-    let stalled = |_| (StatusCode::REQUEST_TIMEOUT, "the upload stopped coming\n".into());
-    let stall = daemon.limits().stall;
-    while let Some(piece) = timeout(stall, pieces.next()).await.map_err(stalled)? {
-        let piece = piece.map_err(|error| unavailable(error.into()))?;
-        digest.update(&piece);
-        put.write(piece).await.map_err(refused)?;
-    }
+    receive(&daemon, &bucket, body.into_data_stream(), &mut put, |it| digest.update(it)).await?;
     let metadata =
         headers.get(header::CONTENT_TYPE).map(cairn_s3::of_content_type).unwrap_or_default();
     let etag = digest.finalize().into();

@@ -15,6 +15,7 @@ use harness::{Cluster, Process, cairn, succeeded};
 fn run(script: &str, cluster: &Cluster, arguments: &[&str]) {
     let mut python = Command::new(Client::Playwright.programs().unwrap().join("python"));
     python.arg(format!("{}/tests/console/{script}", env!("CARGO_MANIFEST_DIR")));
+    python.env("CAIRN_VERSIONING_URL", cluster.s3(0, "kept").setting_url("versioning"));
     succeeded(python.arg(cluster.manifest_path()).args(arguments).output().unwrap()).unwrap();
 }
 
@@ -39,6 +40,16 @@ fn buckets_keys_and_objects_are_managed_from_the_console() {
         "look_at_versions",
         "see_usage_and_a_quota",
     ]);
+}
+
+#[test]
+fn a_double_click_answers_one_question() {
+    operate(&["double_click_on_replace"]);
+}
+
+#[test]
+fn a_delete_that_was_said_to_keep_versions_destroys_none() {
+    operate(&["delete_after_versioning_was_suspended"]);
 }
 
 #[test]

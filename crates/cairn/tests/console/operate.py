@@ -149,6 +149,64 @@ def look_at_versions(page):
     choose(page, "Close")
 
 
+def double_click_on_replace(page):
+    for key in ["a1", "a2"]:
+        assert put(page, "open", key, b"original").ok
+    page.goto(f"{origin}/#buckets?bucket=open")
+    expect(card(page, "a2")).to_be_visible()
+    upload(page, a1=b"new", a2=b"new")
+    choose(page, "Replace")
+    expect(page.locator("dialog[open]")).to_contain_text("a2 exists")
+    replace = page.get_by_role("button", name="Replace", exact=True)
+    expect(replace).to_be_enabled()
+    replace.hover()
+    page.mouse.down(click_count=2)
+    page.mouse.up(click_count=2)
+    assert page.evaluate("document.querySelector('dialog[open] form')?.inert") is False, "the second click answered"
+    choose(page, "Skip")
+    expect(page.locator("#notice")).to_have_text("Uploaded 1 of 2.")
+    assert [downloaded(page, card(page, key).locator("a")) for key in ["a1", "a2"]] == [b"new", b"original"]
+    # Two taps may count as two single clicks.
+    tap_at_once = """async () => {
+        const answer = (await import("/dialog.js")).ask([], ["Replace"]);
+        document.querySelector("dialog button").click();
+        await new Promise(setTimeout);
+        document.querySelector("dialog")?.close("");
+        return answer;
+    }"""
+    assert page.evaluate(tap_at_once) == ""
+
+
+def delete_after_versioning_was_suspended(page):
+    def set_versioning(state):
+        body = f"<VersioningConfiguration><Status>{state}</Status></VersioningConfiguration>"
+        assert page.request.put(os.environ["CAIRN_VERSIONING_URL"], data=body).ok
+
+    set_versioning("Suspended")
+    assert put(page, "kept", "only", b"the only version").ok
+    set_versioning("Enabled")
+    page.goto(f"{origin}/#buckets?bucket=kept")
+    card(page, "only").get_by_text("Delete").click()
+    expect(page.locator("dialog")).to_contain_text("Its versions are kept")
+    set_versioning("Suspended")
+    with page.expect_response(lambda it: it.request.method == "DELETE") as answer:
+        choose(page, "Delete")
+    assert answer.value.status == 412
+    expect(page.locator("dialog [role=alert]")).to_contain_text("versioning has changed")
+    choose(page, "Cancel")
+    assert downloaded(page, card(page, "only").locator("a")) == b"the only version"
+
+    card(page, "only").get_by_text("Delete").click()
+    expect(page.locator("dialog")).to_contain_text("cannot be undone")
+    choose(page, "Cancel")
+    set_versioning("Enabled")
+    card(page, "only").get_by_text("Delete").click()
+    choose(page, "Delete")
+    expect(page.locator("#entries")).to_contain_text("There is nothing here")
+    kept = page.request.get(f"{origin}/v1/versions?bucket=kept&key=only", headers=headers).json()
+    assert [it["is_marker"] for it in kept["versions"]] == [True, False]
+
+
 def see_usage_and_a_quota(page):
     assert put(page, "open", "one", bytes(2048)).ok
     quota = {"command": "set-quota", "bucket": "open", "size": "1KiB"}

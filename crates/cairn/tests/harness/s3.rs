@@ -54,9 +54,14 @@ impl S3 {
 
     /// Puts `xml` as the bucket's `setting`, such as `cors` or `tagging`.
     pub fn configure(&self, setting: &str, xml: &str) -> Result<(), String> {
+        body(self.agent.put(self.setting_url(setting)).send(xml)).map(drop)
+    }
+
+    /// Where anybody can put that setting.
+    pub fn setting_url(&self, setting: &str) -> String {
         let mut action = self.bucket.create_bucket(&self.credentials);
         action.query_mut().insert(setting, "");
-        body(self.agent.put(action.sign(SIGNED_FOR).as_str()).send(xml)).map(drop)
+        action.sign(SIGNED_FOR).as_str().into()
     }
 
     /// The status of a HeadBucket.

@@ -97,14 +97,18 @@ function card(bucket, { key, size_bytes, modified_ms, link: href }, label, versi
     "div",
     {},
     element("a", { href, title: "Download", onclick: download(name, tell) }, front, label, facts),
-    action("Delete", () => remove(name, versioning)),
+    action("Delete", () => remove(name)),
     versioning === "off" ? "" : action("Versions", () => showVersions(name)),
   );
 }
 
-async function remove(name, versioning) {
-  const outcome = versioning === "enabled" ? "Its versions are kept." : "This cannot be undone.";
-  const act = () => call("/v1/object", name, { method: "DELETE" });
+/** Versioning may change while the question is open, so the node is told what was promised. */
+async function remove(name) {
+  const page = await call("/v1/objects", { bucket: name.bucket, prefix: name.key }).catch((error) => void tell(`${name.key}: ${error.message}`));
+  if (!page || find("dialog")) return;
+  const keep_versions = page.versioning === "enabled";
+  const outcome = keep_versions ? "Its versions are kept." : "This cannot be undone.";
+  const act = () => call("/v1/object", { ...name, keep_versions }, { method: "DELETE" });
   if (await ask([paragraph(`Delete ${name.key}? ${outcome}`)], ["Delete"], act)) showBuckets();
 }
 

@@ -2,6 +2,9 @@
 
 import { element } from "/common.js";
 
+/** A question may open under the pointer. A click that comes sooner was meant for something else. */
+const READING_MS = 500;
+
 /**
  * Shows `contents` above a button for each of `choices`. Gives the choice, or "" if it is dismissed.
  * If there is an `act`, it runs first, and an error from it keeps the dialog open.
@@ -10,10 +13,16 @@ export function ask(contents, choices, act = () => {}) {
   const complaint = element("p", { className: "bad", role: "alert" });
   const buttons = choices.map((value) => element("button", { value }, value));
   const close = element("button", { type: "button", onclick: () => dialog.close("") }, choices.length ? "Cancel" : "Close");
-  const form = element("form", {}, ...contents, complaint, element("p", { className: "actions" }, ...buttons, close));
+  const actions = element("p", { className: "actions" }, ...buttons, close);
+  actions.addEventListener("click", ignoreRepeats, { capture: true });
+  const form = element("form", {}, ...contents, complaint, actions);
   const dialog = element("dialog", { className: "card" }, form);
   // Enter must not destroy anything.
-  close.autofocus = !form.querySelector("input");
+  const isQuestion = !form.querySelector("input");
+  close.autofocus = isQuestion;
+  const disable = (disabled) => buttons.forEach((button) => (button.disabled = disabled));
+  disable(isQuestion);
+  setTimeout(disable, READING_MS, false);
   form.onsubmit = async (event) => {
     event.preventDefault();
     const choice = event.submitter.value;
@@ -29,6 +38,13 @@ export function ask(contents, choices, act = () => {}) {
   document.body.append(dialog);
   dialog.showModal();
   return new Promise((resolve) => (dialog.onclose = () => (dialog.remove(), resolve(dialog.returnValue))));
+}
+
+/** The second half of a double click answers nothing, however slow it is. */
+function ignoreRepeats(event) {
+  if (event.detail < 2) return;
+  event.preventDefault();
+  event.stopPropagation();
 }
 
 export const paragraph = (...children) => element("p", {}, ...children);
