@@ -153,15 +153,12 @@ fn unreadable() -> S3Error {
 
 /// Names and values, exactly as they were sent.
 #[derive(Debug, Default, Clone, PartialEq, Serialize, Deserialize)]
-pub struct StoredHeaders(Vec<(Bytes, Bytes)>);
+pub struct StoredHeaders(pub Vec<(Bytes, Bytes)>);
 
 impl StoredHeaders {
     /// Moves them out of a request, so that `s3s` neither rewrites nor refuses them.
     pub fn take(headers: &mut HeaderMap) -> S3Result<Self> {
-        let is_stored = |name: &&HeaderName| {
-            name.as_str().starts_with(USER_PREFIX) || STANDARD_HEADERS.contains(name)
-        };
-        let names: Vec<_> = headers.keys().filter(is_stored).cloned().collect();
+        let names: Vec<_> = headers.keys().filter(|it| is_stored(it)).cloned().collect();
         let mut stored = Vec::with_capacity(names.len());
         let (mut user_bytes, mut total_bytes) = (0, 0);
         for name in names {
@@ -204,6 +201,11 @@ impl StoredHeaders {
         }
         Ok(())
     }
+}
+
+/// Whether an object keeps the header of that name.
+pub fn is_stored(name: &HeaderName) -> bool {
+    name.as_str().starts_with(USER_PREFIX) || STANDARD_HEADERS.contains(name)
 }
 
 /// Whether one of the names in `Content-Encoding` is that of S3's framing.

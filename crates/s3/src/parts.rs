@@ -15,8 +15,8 @@ const MAX_CHECKSUMS: usize = 16;
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     /// The sizes of the last parts. All before them are as long as the first of these.
-    last_sizes: Vec<u64>,
-    checksums: Vec<Checksum>,
+    pub last_sizes: Vec<u64>,
+    pub checksums: Vec<Checksum>,
 }
 
 /// One part of an object.

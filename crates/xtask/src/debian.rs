@@ -25,6 +25,7 @@ const PACKAGES: &[Package] = &[
     Package { name: "nginx", probe: "nginx -v" },
     Package { name: "rclone", probe: "rclone version" },
     Package { name: "restic", probe: "restic version" },
+    Package { name: "strace", probe: "strace -V" },
     Package { name: "python3-venv", probe: "python3 -c 'import ensurepip, venv'" },
 ];
 

@@ -8,6 +8,7 @@ mod console;
 mod maintenance;
 mod objects;
 mod plots;
+pub mod put_back;
 mod service;
 mod status;
 mod tickets;
@@ -68,6 +69,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .route(LOCATE_PATH, get(locate))
         .route(SAFE_TO_STOP_PATH, get(safe_to_stop))
         .merge(plots::routes())
+        .merge(put_back::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .layer(from_fn_with_state(guard.clone(), token::check));

@@ -74,9 +74,9 @@ struct Listed {
 
 /// An object, or one of its versions.
 #[derive(Deserialize)]
-struct VersionName {
-    bucket: String,
-    key: String,
+pub(super) struct VersionName {
+    pub bucket: String,
+    pub key: String,
     version: Option<String>,
 }
 
@@ -107,7 +107,10 @@ pub(super) fn refused(error: Error) -> (StatusCode, String) {
         | Error::DeleteMarker { .. } => StatusCode::NOT_FOUND,
         Error::KeyTooLong | Error::InvalidVersionId => StatusCode::BAD_REQUEST,
         Error::ConditionFailed { .. } => {
-            return (StatusCode::PRECONDITION_FAILED, "an object of that name exists\n".into());
+            return (
+                StatusCode::PRECONDITION_FAILED,
+                "an object of that name exists, or has changed meanwhile\n".into(),
+            );
         }
         _ => StatusCode::SERVICE_UNAVAILABLE,
     };
@@ -143,24 +146,35 @@ async fn list(
     }))
 }
 
-/// Newest first, from after the version that is named.
 async fn versions(State(daemon): Shared, Query(name): Query<VersionName>) -> Answer<Json<History>> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
-    let after_id = address(&name.key, name.version.as_deref())?.version_id;
-    let (prefix, after) = (name.key.clone(), after_id.map(|_| name.key.clone()));
-    let query = ListQuery { prefix, after, limit: PAGE_ENTRIES, ..ListQuery::default() };
-    let page = coordinator.list_versions(&bucket, &query, after_id).await.map_err(refused)?;
-    let own = page.entries.into_iter().take_while(|(key, _)| *key == name.key);
-    let versions = Vec::from_iter(own.map(|(_, ListedVersion { info, is_latest })| Version {
+    let (listed, next) = versions_of(coordinator, &bucket, &name).await?;
+    let versions = listed.into_iter().map(|ListedVersion { info, is_latest }| Version {
         version: info.version_id.to_string(),
         size_bytes: info.size_bytes,
         modified_ms: info.attributes.modified_ms,
         is_marker: info.is_marker(),
         is_latest,
-    }));
-    let last = versions.last().filter(|_| page.next == Some(name.key));
-    Ok(Json(History { next: last.map(|it| it.version.clone()), versions }))
+    });
+    Ok(Json(History { versions: versions.collect(), next }))
+}
+
+/// Newest first, from after the version that is named. If there are more, it gives the last one's id too.
+pub(super) async fn versions_of(
+    coordinator: &Arc<Coordinator>,
+    bucket: &Bucket,
+    name: &VersionName,
+) -> Answer<(Vec<ListedVersion>, Option<String>)> {
+    let after_id = address(&name.key, name.version.as_deref())?.version_id;
+    let (prefix, after) = (name.key.clone(), after_id.map(|_| name.key.clone()));
+    let query = ListQuery { prefix, after, limit: PAGE_ENTRIES, ..ListQuery::default() };
+    let page = coordinator.list_versions(bucket, &query, after_id).await.map_err(refused)?;
+    let own = page.entries.into_iter().take_while(|(key, _)| *key == name.key);
+    let versions = Vec::from_iter(own.map(|(_, version)| version));
+    let last = versions.last().filter(|_| page.next.as_ref() == Some(&name.key));
+    let next = last.map(|it| it.info.version_id.to_string());
+    Ok((versions, next))
 }
 
 /// A link to an object that exists.

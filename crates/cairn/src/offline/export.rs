@@ -1,73 +1,195 @@
 //! Objects as files. Keys are chosen by strangers, so none may lead out of the folder.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use cairn_cluster::key::Parsed;
-use percent_encoding::{AsciiSet, CONTROLS, percent_encode};
+use aws_lc_rs::digest::{self, SHA256};
+use bytes::Bytes;
+use cairn_cluster::key::{self, Kind, Parsed};
+use cairn_cluster::{Description, VersionId, read_catalog};
+use cairn_map::CatalogEntry;
+use cairn_s3::ObjectDescription;
+use cairn_store::{Error, Handle, Key};
+use serde::Serialize;
 
-use super::Found;
+use super::listing::{ExportedBucket, LIST_FILE, Line, SUMMARY_FILE, Summary};
+use super::{Found, describe, read};
+use crate::admin::put_back::order_of;
 
-const ESCAPED: &AsciiSet = &CONTROLS.add(b'%');
+const NUMBERED: &str = "numbered";
+const PAGE_ENTRIES: usize = 64;
 
 pub struct Export {
+    store: Handle,
+    catalog: BTreeSet<CatalogEntry>,
     folder: PathBuf,
-    /// A line of JSON for each file and delete marker.
-    list: File,
-    files: u64,
+    list: BufWriter<File>,
+    summary: Summary,
+    remarks: Remarks,
+}
+
+/// Where an export differs from the disk, apart from damage.
+#[derive(Default, Serialize)]
+pub struct Remarks {
+    /// How many files have a number for a name.
+    numbered_files: u64,
+    /// What is no object, and so is never exported.
+    left_out: Vec<String>,
+    /// The ids of buckets whose names the disk does not have.
+    unnamed_buckets: Vec<u64>,
+    /// What should have been saved whole, and was not.
+    pub incomplete: Vec<String>,
+}
+
+impl Remarks {
+    pub fn print(&self) {
+        if self.numbered_files > 0 {
+            let count = self.numbered_files;
+            println!(
+                "{count} keys can be no file's name. Their files are in {NUMBERED}/, and {LIST_FILE} has the keys."
+            );
+        }
+        for id in &self.unnamed_buckets {
+            println!(
+                "The disk lacks the name of bucket {id}. To put it back, write that into {SUMMARY_FILE}."
+            );
+        }
+        self.left_out.iter().for_each(|what| println!("left out, as it is no object: {what:?}"));
+        self.incomplete.iter().for_each(|what| println!("NOT EXPORTED: {what:?}"));
+    }
 }
 
 impl Export {
-    pub fn to(folder: &Path) -> Result<Self> {
+    pub async fn begin(store: &Handle, folder: &Path) -> Result<Self> {
         fs::create_dir(folder)
             .with_context(|| format!("--export needs a new folder: {}", folder.display()))?;
         Ok(Self {
+            store: store.clone(),
+            catalog: read_catalog(store).await?,
             folder: folder.into(),
-            list: File::create(folder.join("objects.jsonl"))?,
-            files: 0,
+            list: BufWriter::new(File::create(folder.join(LIST_FILE))?),
+            summary: Summary { lines: 0, buckets: BTreeMap::new() },
+            remarks: Remarks::default(),
         })
     }
 
-    /// A new file named after the key, or by number if no file can have that name. Versions that
-    /// are not current go apart, or whoever puts a bucket's folder back would undo deletes.
-    pub fn create(&mut self, key: &Parsed, found: &Found) -> Result<(PathBuf, File)> {
-        self.files += 1;
-        let segments = key.name.split(|&byte| byte == b'/').map(|segment| match segment {
-            b"" | b"." | b".." => format!("%{}", "2E".repeat(segment.len())),
-            _ => percent_encode(segment, ESCAPED).to_string(),
-        });
-        let mut named: PathBuf =
-            [format!("bucket-{}", key.bucket.0)].into_iter().chain(segments).collect();
-        if !found.is_current {
-            named = Path::new("noncurrent").join(named).join(found.info().version_id.to_string());
+    /// Saves an object or a delete marker. Returns whether it is intact.
+    pub async fn save(&mut self, key: &Parsed<'_>, found: &Found) -> Result<bool> {
+        let info = found.info();
+        let bucket = self.summary.buckets.entry(key.bucket.0);
+        let bucket = bucket.or_insert_with(|| ExportedBucket::find(key.bucket, &self.catalog));
+        let mut line = Line {
+            bucket: key.bucket.0,
+            bucket_name: bucket.name.clone(),
+            key: String::from_utf8_lossy(key.name).into(),
+            size_bytes: info.size_bytes,
+            modified_ms: info.attributes.modified_ms,
+            disputed: info.version.is_disputed(),
+            version_id: info.version_id.to_string(),
+            current: found.is_current,
+            order: order_of(&info),
+            ..Line::default()
+        };
+        if !info.is_marker() {
+            let ((path, mut file), mut digest) =
+                (self.create(&line)?, digest::Context::new(&SHA256));
+            let write = |bytes: &[u8]| {
+                digest.update(bytes);
+                file.write_all(bytes)
+            };
+            let Some(metadata) = read(&self.store, &found.key, write).await? else {
+                fs::remove_file(self.folder.join(path))?;
+                return Ok(false);
+            };
+            self.remarks.numbered_files += u64::from(path.starts_with(NUMBERED));
+            (line.file, line.sha256) = (Some(path), Some(hex::encode(digest.finish())));
+            line.description = self.description(found, metadata).await?;
+            if line.description.is_none() {
+                self.remarks
+                    .incomplete
+                    .push(format!("the headers, tags and lock of {}", describe(&found.key)));
+            }
         }
+        writeln!(self.list, "{}", serde_json::to_string(&line)?)?;
+        self.summary.lines += 1;
+        Ok(true)
+    }
+
+    /// Notes a value that is neither an object nor a delete marker.
+    pub fn pass_over(&mut self, key: &Key) {
+        match Parsed::of(key).map(|it| it.kind) {
+            Some(Kind::Upload | Kind::Salvage) => self.remarks.left_out.push(describe(key)),
+            None if key::is_unknown(key) => self.remarks.incomplete.push(describe(key)),
+            _ => {}
+        }
+    }
+
+    /// Makes it all durable, as the disk may be erased next.
+    pub fn finish(mut self) -> Result<Remarks> {
+        // The list was opened first, so this also reports a failed write of any other file.
+        rustix::fs::syncfs(self.list.into_inner()?)?;
+        let mut summary = File::create_new(self.folder.join(SUMMARY_FILE))?;
+        writeln!(summary, "{}", serde_json::to_string_pretty(&self.summary)?)?;
+        summary.sync_all()?;
+        File::open(&self.folder)?.sync_all()?;
+        let unnamed = self.summary.buckets.iter().filter(|(_, it)| it.name.is_none());
+        self.remarks.unnamed_buckets.extend(unnamed.map(|(id, _)| id));
+        Ok(self.remarks)
+    }
+
+    /// `None` if a part of it is damaged, or of an unknown format.
+    async fn description(
+        &self,
+        found: &Found,
+        metadata: Bytes,
+    ) -> Result<Option<ObjectDescription>> {
+        let tags_apart = match self.key_of_tags_apart(found).await {
+            Ok(None) => None,
+            Ok(Some(key)) => match read(&self.store, &key, |_| Ok(())).await? {
+                None => return Ok(None),
+                tags => tags,
+            },
+            Err(Error::Unknown) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
+        Ok(ObjectDescription::of(&found.info(), Description { metadata, tags_apart }))
+    }
+
+    async fn key_of_tags_apart(&self, found: &Found) -> Result<Option<Key>, Error> {
+        if found.info().version_id != VersionId::Null {
+            return Ok(None);
+        }
+        let range = key::tags_apart(&found.key, &found.info());
+        let (mut next, mut last) = (Some(range.start.clone()), None);
+        while let Some(start) = next {
+            let page = self.store.scan(start, Some(range.end.clone()), PAGE_ENTRIES).await?;
+            let mut values = page.entries.into_iter().filter(|(_, it)| it.object.is_some());
+            last = values.rfind(|(key, _)| key.len() == range.start.len()).or(last);
+            next = page.next;
+        }
+        Ok(last.map(|(key, _)| key))
+    }
+
+    /// A new file whose name is exactly the key, or else a number. Versions that are not current go
+    /// apart, or whoever copies a bucket's folder would undo deletes.
+    fn create(&self, line: &Line) -> io::Result<(PathBuf, File)> {
         let create = |path: PathBuf| {
             let whole = self.folder.join(&path);
             whole.parent().map_or(Ok(()), fs::create_dir_all)?;
-            Ok((path, File::create_new(whole)?))
+            io::Result::Ok((path, File::create_new(whole)?))
         };
-        create(named).or_else(|_: anyhow::Error| create(format!("numbered/{}", self.files).into()))
-    }
-
-    /// Lists a file, or a delete marker, which has none.
-    pub fn keep(&mut self, path: Option<&Path>, key: &Parsed, found: &Found) -> Result<()> {
-        let object = found.info();
-        let line = serde_json::json!({
-            "file": path,
-            "bucket": key.bucket.0,
-            "key": String::from_utf8_lossy(key.name),
-            "size_bytes": object.size_bytes,
-            "modified_ms": object.attributes.modified_ms,
-            "disputed": object.version.is_disputed(),
-            "version_id": object.version_id.to_string(),
-            "current": found.is_current,
-        });
-        Ok(writeln!(self.list, "{line}")?)
-    }
-
-    pub fn discard(&self, path: &Path) -> Result<()> {
-        Ok(fs::remove_file(self.folder.join(path))?)
+        let numbered = || create(Path::new(NUMBERED).join((self.summary.lines + 1).to_string()));
+        let is_odd = |it: &str| matches!(it, "" | "." | "..") || it.contains(char::is_control);
+        if line.key.split('/').any(is_odd) {
+            return numbered();
+        }
+        let mut named = PathBuf::from(format!("bucket-{}/{}", line.bucket, line.key));
+        if !line.current {
+            named = Path::new("noncurrent").join(named).join(&line.version_id);
+        }
+        create(named).or_else(|_| numbered())
     }
 }

@@ -1,5 +1,6 @@
 //! Calls to admin endpoints.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,18 +10,21 @@ use serde::de::DeserializeOwned;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use ureq::http::Response;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
-use ureq::{Agent, Body};
+use ureq::{Agent, Body, SendBody};
 
 use crate::admin::api::{
     COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes, ObjectName,
     SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VERIFY_PATH,
 };
+use crate::admin::put_back::{self, Holdings, Request};
 use crate::daemon::Verification;
 use crate::manifest::{Manifest, ManifestNode};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(20);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(120);
+/// An object that is put back has a second more for so many of its bytes.
+const SLOWEST_BYTES_PER_SECOND: u64 = 100_000;
 /// The status of a thousand nodes is a few megabytes.
 const LONGEST_ANSWER_BYTES: u64 = 256 << 20;
 
@@ -98,6 +102,11 @@ impl AdminClient {
         self.parse(request.header("authorization", &self.authorization).send_json(command))
     }
 
+    pub(super) fn put_back(&self) -> Result<PutBackSession> {
+        let url = format!("{}{}", self.url, put_back::PATH);
+        Ok(PutBackSession { client: self.clone(), agent: self.agent(COMMAND_TIMEOUT)?, url })
+    }
+
     fn parse<T: DeserializeOwned>(
         &self,
         response: Result<Response<Body>, ureq::Error>,
@@ -133,5 +142,42 @@ impl AdminClient {
             .timeout_global(Some(timeout))
             .build()
             .new_agent())
+    }
+}
+
+/// The calls of `put-back`, which are many and so share a connection.
+pub(super) struct PutBackSession {
+    client: AdminClient,
+    agent: Agent,
+    url: String,
+}
+
+impl PutBackSession {
+    /// With all the key's versions.
+    pub fn holdings(&self, bucket: &str, key: &str) -> Result<Holdings> {
+        let page = |after: Option<String>| {
+            let request = self.agent.get(&self.url).query("bucket", bucket).query("key", key);
+            let request = request.query_pairs(after.map(|it| ("version", it)));
+            self.client.parse::<Holdings>(
+                request.header("authorization", &self.client.authorization).call(),
+            )
+        };
+        let mut all = page(None)?;
+        while let Some(after) = all.next {
+            let Holdings { versions, next, .. } = page(Some(after))?;
+            all.versions.extend(versions);
+            all.next = next;
+        }
+        Ok(all)
+    }
+
+    /// Gives the [`Request::over`] of the key's next write.
+    pub fn write(&self, request: &Request, bytes: impl Read) -> Result<Option<String>> {
+        let size_bytes = request.object.as_ref().map_or(0, |(it, _)| it.size_bytes);
+        let timeout = COMMAND_TIMEOUT + Duration::from_secs(size_bytes / SLOWEST_BYTES_PER_SECOND);
+        let line = serde_json::to_string(request)? + "\n";
+        let call = self.agent.put(&self.url).header("authorization", &self.client.authorization);
+        let call = call.config().timeout_global(Some(timeout)).build();
+        self.client.parse(call.send(SendBody::from_reader(&mut line.as_bytes().chain(bytes))))
     }
 }

@@ -1,6 +1,7 @@
 //! `cairn admin`: the operator's commands.
 
 mod client;
+mod put_back;
 mod safe_to_stop;
 mod tables;
 mod verify;
@@ -86,6 +87,8 @@ enum Action {
     },
     /// Says whether a node or a zone can stop with every key still served. Exits with 0 if so, and 3 if not
     SafeToStop(safe_to_stop::SafeToStopArgs),
+    /// Writes the objects that `cairn check-disk --export` has saved. Fails if it leaves any, and names them
+    PutBack(put_back::PutBackArgs),
     #[command(flatten)]
     Command(Command),
 }
@@ -98,6 +101,7 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
     let (client, status) = connect(&args)?;
     match &args.action {
         Action::SafeToStop(question) => return question.run(&args, &client),
+        Action::PutBack(export) => return export.run(&args, &client, &status),
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),

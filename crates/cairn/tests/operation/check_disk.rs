@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::process::Command;
 
 use bytes::Bytes;
 use cairn_cluster::key::{self, Kind};
@@ -16,6 +17,8 @@ use crate::harness::cairn;
 const DISK_BYTES: u64 = 64 << 20;
 /// An object with this body is stored as disputed.
 const DISPUTED: &str = "probably deleted";
+/// One with this has metadata of a format that no build knows.
+const NEWER: &str = "from a later release";
 
 struct Image(tempfile::TempDir);
 
@@ -32,9 +35,11 @@ impl Image {
             Start::Format { label: Label([1; 32]), geometry: Geometry::new(DISK_BYTES, None) };
         let store = block_on(Handle::start(device, format, Default::default(), 0, drop)).unwrap().0;
         let puts = entries.into_iter().map(|(key, body)| {
-            let (mut version, attributes, metadata): (Version, _, _) = Default::default();
+            let (mut version, attributes, mut metadata): (Version, _, _) = Default::default();
             if body == DISPUTED {
                 version = version.disputed();
+            } else if body == NEWER {
+                metadata = Bytes::from_static(&[200]);
             }
             store.put(Header { key, version, attributes, metadata }, vec![Block::new(body.into())])
         });
@@ -120,4 +125,40 @@ fn an_export_says_which_objects_are_disputed() {
     let mut found = Vec::from_iter(lines.map(|it| format!("{} {}", it["key"], it["disputed"])));
     found.sort();
     assert_eq!(found, [r#""a" false"#, r#""b" true"#]);
+}
+
+#[test]
+fn an_export_fails_if_it_can_save_only_the_bytes_of_an_object() {
+    let (report, exported) = Image::of([(object_key("k"), NEWER.into())]).export();
+    let incomplete = json!(["the headers, tags and lock of k"]);
+    assert_eq!((&report["export"]["incomplete"], exported), (&incomplete, 1));
+}
+
+#[test]
+fn an_export_is_flushed_before_it_is_marked_as_finished_and_so_is_the_mark() {
+    let image = Image::of([(object_key("k"), "body".into())]);
+    let [trace, folder] = ["trace", "export"].map(|it| image.0.path().join(it));
+    let mut traced = Command::new("strace");
+    traced
+        .args(["-y", "-e", "trace=write,syncfs,fsync", "-o"])
+        .arg(&trace)
+        .arg(cairn().get_program());
+    let output = traced.arg("check-disk").arg(image.path()).arg("--export").arg(folder).output();
+    crate::harness::succeeded(output.expect("run `cargo xtask tools`")).unwrap();
+    let trace = fs::read_to_string(trace).unwrap();
+    let mut calls = Vec::from_iter(trace.lines().filter_map(|line| {
+        let (call, rest) = line.split_once('(')?;
+        Some((call, rest.split_once('>')?.0.rsplit_once("/export")?.1))
+    }));
+    calls.dedup();
+    let (list, mark) = ("/objects.jsonl", "/export.json");
+    let expected = [
+        ("write", "/bucket-1/k"),
+        ("write", list),
+        ("syncfs", list),
+        ("write", mark),
+        ("fsync", mark),
+        ("fsync", ""),
+    ];
+    assert_eq!(calls, expected);
 }

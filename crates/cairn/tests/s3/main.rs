@@ -102,6 +102,30 @@ fn a_running_cluster_of_8f6f3dc_is_copied_across_as_the_manual_says() {
     run_with("copy_across", &cluster(&[]), &[("CAIRN_OLD_CLUSTER", old.manifest_path().into())]);
 }
 
+fn put_back(tests: &str, old: &Cluster) {
+    let variables = [
+        ("CAIRN", cairn().get_program().into()),
+        ("CAIRN_OLD_CLUSTER", old.manifest_path().into()),
+    ];
+    run_with(tests, &cluster(&["--disks", "1"]), &variables);
+}
+
+#[test]
+fn an_export_is_put_back_equal() {
+    put_back("put_back.Whole", &cluster(&["--disks", "1"]));
+}
+
+#[test]
+fn an_export_is_put_back_only_where_that_is_safe() {
+    put_back("put_back.Refusals", &cluster(&["--disks", "1"]));
+}
+
+#[test]
+fn an_export_is_put_back_with_the_tags_that_an_earlier_release_kept_apart() {
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/upgrade.tar.gz");
+    put_back("put_back.EarlierRelease", &Cluster::dev_from(archive.as_ref()));
+}
+
 #[test]
 fn objects_can_be_tagged() {
     run("tags", &cluster(&[]));

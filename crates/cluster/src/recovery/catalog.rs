@@ -153,7 +153,7 @@ impl Catalog {
         if *synced == Some(self.node.peek_map().catalog_changed_at()) {
             return Ok(());
         } else if synced.is_none() {
-            let (_, torn) = catalog_names::entries_in(&self.names().await?);
+            let (_, torn) = catalog_names::entries_in(&names_on(&self.store).await?);
             self.forget(torn).await?;
         }
         let (held, map) = loop {
@@ -369,13 +369,18 @@ impl Catalog {
     }
 
     async fn read(&self) -> Result<BTreeSet<CatalogEntry>, Error> {
-        Ok(catalog_names::entries_in(&self.names().await?).0)
+        read_catalog(&self.store).await
     }
+}
 
-    async fn names(&self) -> Result<Vec<Bytes>, Error> {
-        let pieces = notes::read_all::<CatalogPiece>(&self.store).await?;
-        Ok(pieces.into_iter().map(|(name, _)| name).collect())
-    }
+/// The entries that a disk has.
+pub async fn read_catalog(store: &Handle) -> Result<BTreeSet<CatalogEntry>, Error> {
+    Ok(catalog_names::entries_in(&names_on(store).await?).0)
+}
+
+async fn names_on(store: &Handle) -> Result<Vec<Bytes>, Error> {
+    let pieces = notes::read_all::<CatalogPiece>(store).await?;
+    Ok(pieces.into_iter().map(|(name, _)| name).collect())
 }
 
 fn is_setting(entry: &CatalogEntry) -> bool {

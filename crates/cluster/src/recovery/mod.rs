@@ -43,6 +43,7 @@ use tokio::sync::Mutex;
 
 pub use self::archive::{Archive, FlushCounts};
 pub(crate) use self::catalog::Catalog;
+pub use self::catalog::read_catalog;
 pub(crate) use self::disk_vow::DiskVow;
 pub(crate) use self::floor_notes::FloorNotes;
 use self::flush_notes::FlushNotes;

@@ -182,7 +182,7 @@ impl DiskOpener<'_> {
              FOLDER`"
         );
         let end = "run `cairn admin accept-survivors`, replace it, and put back the objects that you \
-                   need";
+                   need with `cairn admin put-back FOLDER`";
         match self.member(label, map) {
             None => format!("{what}. Then {end}"),
             Some(DiskId(number)) => {

@@ -760,6 +760,12 @@ fn a_disk_that_keeps_an_unreadable_copy_forgets_the_rest_and_says_what_ends_the_
             };
             let told = advice().await.expect("the wait is named");
             assert!(told.contains(&format!("{KEY:?}")) && told.contains("declare-lost"), "{told}");
+            let diagnosis = cairn_cluster::Diagnosis { troubles: vec![told], ..Default::default() };
+            let public = diagnosis.public_troubles().concat();
+            assert!(
+                public.ends_with("no disk can read; `cairn admin status` says more"),
+                "{public}"
+            );
             match ending {
                 "put" => stage.put().await?,
                 "delete" => stage.client(WRITER).delete(KEY).await.expect("all are there"),

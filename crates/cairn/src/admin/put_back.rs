@@ -1,0 +1,169 @@
+//! The node's side of `cairn admin put-back`: saying what a key holds, and writing an object as an
+//! export describes it. S3 could not carry all of that, such as the ETag of an upload in parts.
+
+use std::sync::Arc;
+
+use aws_lc_rs::digest::{self, SHA256};
+use axum::body::{Body, BodyDataStream};
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
+use bytes::BytesMut;
+use cairn_cluster::{Address, ByteRange, Coordinator, Description, Error, ObjectInfo, VersionId};
+use cairn_map::{Bucket, Versioning};
+use cairn_s3::ObjectDescription;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::objects::{VersionName, next_piece, receive, refused, versions_of, write};
+use super::{Answer, Shared, unavailable};
+use crate::daemon::Daemon;
+
+/// A get gives [`Holdings`]. A put takes a line with a [`Request`] and then the object's bytes, and
+/// gives the [`Request::over`] of the next.
+pub const PATH: &str = "/v1/put-back";
+
+const LONGEST_REQUEST_BYTES: usize = 1 << 20;
+
+/// One page of a key's versions, newest first.
+#[derive(Serialize, Deserialize)]
+pub struct Holdings {
+    /// Whether the bucket's versioning is enabled.
+    pub keeps_versions: bool,
+    pub versions: Vec<Held>,
+    /// The version after which the next page begins.
+    pub next: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Held {
+    pub version_id: String,
+    /// See [`order_of`]. This and the next are `None` for a delete marker.
+    pub order: Option<String>,
+    pub description: Option<ObjectDescription>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Request {
+    pub bucket: String,
+    pub key: String,
+    /// The order of the current object, if there is one. Nothing is written over another.
+    pub over: Option<String>,
+    /// Whether the sender counts on versioning being enabled.
+    pub keep_versions: bool,
+    /// With the SHA-256 of its bytes, in hexadecimal. `None` for a delete marker.
+    pub object: Option<(ObjectDescription, String)>,
+}
+
+/// Text that tells the versions of a key apart, even null ones, and sorts them oldest first.
+pub fn order_of(info: &ObjectInfo) -> String {
+    VersionId::Own(info.version_id.position(info.version)).to_string()
+}
+
+/// These need the token.
+pub(super) fn routes() -> Router<Arc<Daemon>> {
+    Router::new().route(PATH, get(holdings).put(put_back))
+}
+
+async fn holdings(
+    State(daemon): Shared,
+    Query(name): Query<VersionName>,
+) -> Answer<Json<Holdings>> {
+    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
+    let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
+    let held = |version_id| held(coordinator, &bucket, Address { name: &name.key, version_id });
+    let (mut versions, mut next) = (Vec::from_iter(held(None).await?), None);
+    // A listing asks every partition, so it is made only where it can find more.
+    if bucket.settings.versioning.has_versions() && !versions.is_empty() {
+        let listed;
+        (listed, next) = versions_of(coordinator, &bucket, &name).await?;
+        versions.clear();
+        for version in listed {
+            versions.extend(held(Some(version.info.version_id)).await?);
+        }
+    }
+    let keeps_versions = bucket.settings.versioning == Versioning::Enabled;
+    Ok(Json(Holdings { keeps_versions, versions, next }))
+}
+
+async fn held(
+    coordinator: &Arc<Coordinator>,
+    bucket: &Bucket,
+    address: Address<'_>,
+) -> Answer<Option<Held>> {
+    match coordinator.get_with_tags(bucket, address, ByteRange::Nothing.into()).await {
+        Ok((object, tags_apart)) => {
+            let (info, metadata) = (object.info, object.metadata);
+            let description = ObjectDescription::of(&info, Description { metadata, tags_apart });
+            let description = Some(
+                description
+                    .ok_or_else(|| bad("its metadata is of a newer format; upgrade this node"))?,
+            );
+            Ok(Some(Held {
+                version_id: info.version_id.to_string(),
+                order: Some(order_of(&info)),
+                description,
+            }))
+        }
+        Err(Error::DeleteMarker { version_id, .. }) => {
+            Ok(Some(Held { version_id: version_id.to_string(), order: None, description: None }))
+        }
+        Err(Error::NoSuchKey | Error::NoSuchVersion) => Ok(None),
+        Err(error) => Err(refused(error)),
+    }
+}
+
+async fn put_back(State(daemon): Shared, body: Body) -> Answer<Json<Option<String>>> {
+    let mut pieces = body.into_data_stream();
+    let written = write_from(&daemon, &mut pieces).await;
+    // The command reads the answer only once it has sent everything.
+    while let Ok(Some(_)) = next_piece(&daemon, &mut pieces).await {}
+    written.map(Json)
+}
+
+async fn write_from(daemon: &Daemon, pieces: &mut BodyDataStream) -> Answer<Option<String>> {
+    let mut start = BytesMut::new();
+    let line = loop {
+        if let Some(end) = start.iter().position(|&byte| byte == b'\n') {
+            break start.split_to(end + 1);
+        }
+        let piece =
+            next_piece(daemon, pieces).await?.filter(|_| start.len() < LONGEST_REQUEST_BYTES);
+        start.extend_from_slice(
+            &piece.ok_or_else(|| bad("begin with a line of JSON, of at most 1 MiB"))?,
+        );
+    };
+    let Request { bucket, key, over, keep_versions, object } =
+        serde_json::from_slice(&line).map_err(bad)?;
+    if key.is_empty() {
+        return Err(bad("the key is empty"));
+    }
+    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
+    let bucket = coordinator.bucket(&bucket).await.map_err(refused)?;
+    let is_unchanged = |current: Option<&ObjectInfo>| current.map(order_of) == over;
+    let Some((description, sha256)) = object else {
+        let delete = coordinator.delete_if(&bucket, &key, &is_unchanged);
+        return write(coordinator, &bucket, keep_versions, delete).await.map(|_| None);
+    };
+
+    let (size_bytes, lock) = (description.size_bytes, description.lock);
+    if lock != Default::default() {
+        coordinator.require_bucket_lock(&bucket).await.map_err(refused)?;
+    }
+    let (attributes, metadata) = description.into_stored().map_err(bad)?;
+    let mut put =
+        coordinator.put(&bucket, &key, size_bytes).with_lock(lock).with_parts(attributes.parts);
+    let (bytes, mut digest) =
+        (stream::iter([Ok(start.freeze())]).chain(pieces), digest::Context::new(&SHA256));
+    receive(daemon, &bucket, bytes, &mut put, |it| digest.update(it)).await?;
+    if hex::encode(digest.finish()) != sha256 {
+        return Err(bad("its file has changed since it was exported"));
+    }
+    let commit = put.commit_if(attributes.etag, metadata, &is_unchanged);
+    write(coordinator, &bucket, keep_versions, commit).await.map(|it| Some(order_of(&it)))
+}
+
+fn bad(why: impl std::fmt::Display) -> (StatusCode, String) {
+    (StatusCode::BAD_REQUEST, format!("{why}\n"))
+}

@@ -1,0 +1,196 @@
+//! `cairn admin put-back`: writing what `cairn check-disk --export` has saved into a cluster.
+
+mod plan;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader};
+use std::path::{Component, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use serde::Serialize;
+
+use self::plan::Leave;
+use super::client::PutBackSession;
+use super::{AdminArgs, AdminClient};
+use crate::admin::api::Status;
+use crate::admin::put_back::Request;
+use crate::offline::listing::{ExportedBucket, LIST_FILE, Line, SUMMARY_FILE, Summary};
+
+const KEYS_AT_ONCE: usize = 8;
+
+#[derive(clap::Args)]
+pub struct PutBackArgs {
+    /// What `cairn check-disk --export` wrote
+    folder: PathBuf,
+    /// Only this bucket, or only its keys that begin so
+    #[arg(long, value_name = "BUCKET[/PREFIX]")]
+    only: Option<String>,
+    #[command(flatten)]
+    leave: Leave,
+}
+
+/// In keys, each with all its versions.
+#[derive(Default, Serialize)]
+struct Outcome {
+    put_back: usize,
+    already_there: usize,
+    left: usize,
+    /// Which were left, and why.
+    reasons: Vec<String>,
+}
+
+/// The versions of each key of one bucket, oldest first.
+type Keys = BTreeMap<String, Vec<Line>>;
+
+impl PutBackArgs {
+    /// Fails if anything is left. To run it again repeats nothing.
+    pub fn run(&self, args: &AdminArgs, client: &AdminClient, status: &Status) -> Result<ExitCode> {
+        let (summary, buckets) = self.load()?;
+        let bar = ProgressBar::new(buckets.values().map(|keys| keys.len() as u64).sum());
+        let sessions: Vec<_> =
+            (0..KEYS_AT_ONCE).map(|_| client.put_back()).collect::<Result<_>>()?;
+        let outcome = Mutex::new(Outcome::default());
+        for (id, keys) in &buckets {
+            let bucket = match destination(*id, &summary.buckets[id], status) {
+                Ok(name) => name,
+                Err(why) => {
+                    outcome.lock().leave(keys.len(), why.to_string());
+                    continue;
+                }
+            };
+            let queue = Mutex::new(bar.wrap_iter(keys.iter()));
+            let work = |session| {
+                for (key, lines) in std::iter::from_fn(|| queue.lock().next()) {
+                    match self.put_back(session, bucket, key, lines) {
+                        Ok(true) => outcome.lock().put_back += 1,
+                        Ok(false) => outcome.lock().already_there += 1,
+                        Err(why) => {
+                            outcome.lock().leave(1, format!("{key:?} in {bucket}: {why:#}"))
+                        }
+                    }
+                }
+            };
+            std::thread::scope(|scope| {
+                sessions.iter().for_each(|it| drop(scope.spawn(|| work(it))))
+            });
+        }
+        bar.finish_and_clear();
+        let mut outcome = outcome.into_inner();
+        outcome.reasons.sort();
+        let Outcome { put_back, already_there, left, reasons } = &outcome;
+        let mut text = String::from_iter(reasons.iter().map(|reason| format!("left: {reason}\n")));
+        text +=
+            &format!("Keys put back: {put_back}. Already there: {already_there}. Left: {left}.");
+        args.show(&outcome, text)?;
+        Ok(if *left == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    /// Reads the whole list before anything is written.
+    fn load(&self) -> Result<(Summary, BTreeMap<u64, Keys>)> {
+        let [summary_path, list_path] = [SUMMARY_FILE, LIST_FILE].map(|it| self.folder.join(it));
+        let text = fs::read_to_string(&summary_path).with_context(|| {
+            format!("this is no export, or an unfinished one, or one of 0.2.0, which saved only bytes: {}", summary_path.display())
+        })?;
+        // An operator may have written a bucket's name into it.
+        let summary: Summary = serde_json::from_str(text.trim_start_matches('\u{feff}'))
+            .with_context(|| summary_path.display().to_string())?;
+        let list = File::open(&list_path).with_context(|| list_path.display().to_string())?;
+        let only = self.only.as_deref().map(|it| it.split_once('/').unwrap_or((it, "")));
+        let (mut buckets, mut count) = (BTreeMap::<u64, Keys>::new(), 0);
+        for text in BufReader::new(list).lines() {
+            count += 1;
+            let place = || format!("line {count} of {}", list_path.display());
+            let line: Line =
+                serde_json::from_str(&text.with_context(place)?).with_context(place)?;
+            let bucket = summary.buckets.get(&line.bucket);
+            let bucket = bucket
+                .with_context(|| format!("{SUMMARY_FILE} lacks the bucket of {}", place()))?;
+            if only.is_none_or(|(name, prefix)| {
+                bucket.name.as_deref() == Some(name) && line.key.starts_with(prefix)
+            }) {
+                let line = Line { disputed: line.disputed || bucket.removed, ..line };
+                buckets
+                    .entry(line.bucket)
+                    .or_default()
+                    .entry(line.key.clone())
+                    .or_default()
+                    .push(line);
+            }
+        }
+        ensure!(
+            count == summary.lines,
+            "{} has {count} lines, and was written with {}; to put back a part, use --only",
+            list_path.display(),
+            summary.lines
+        );
+        ensure!(only.is_none() || !buckets.is_empty(), "nothing in the export matches --only");
+        for lines in buckets.values_mut().flat_map(Keys::values_mut) {
+            lines.sort_by(|one, other| one.order.cmp(&other.order));
+        }
+        Ok((summary, buckets))
+    }
+
+    /// Returns whether anything had to be written.
+    fn put_back(
+        &self,
+        session: &PutBackSession,
+        bucket: &str,
+        key: &str,
+        lines: &[Line],
+    ) -> Result<bool> {
+        let held = session.holdings(bucket, key)?;
+        let steps = plan::steps(lines, &held, self.leave)?;
+        let mut over = held.versions.first().and_then(|it| it.order.clone());
+        for line in &steps {
+            let object = line.description.clone().zip(line.sha256.clone());
+            let request = Request {
+                bucket: bucket.into(),
+                key: key.into(),
+                over,
+                keep_versions: held.keeps_versions,
+                object,
+            };
+            over = match &line.file {
+                None => session.write(&request, io::empty())?,
+                Some(file) => {
+                    let is_inside = file.components().all(|it| matches!(it, Component::Normal(_)));
+                    ensure!(is_inside, "{file:?} is outside the export");
+                    let opened =
+                        File::open(self.folder.join(file)).with_context(|| format!("{file:?}"))?;
+                    session.write(&request, opened)?
+                }
+            };
+        }
+        Ok(!steps.is_empty())
+    }
+}
+
+impl Outcome {
+    fn leave(&mut self, keys: usize, reason: String) {
+        self.left += keys;
+        self.reasons.push(reason);
+    }
+}
+
+/// The bucket to write to. None is created, as an export does not say who may use it.
+fn destination<'a>(id: u64, bucket: &'a ExportedBucket, status: &Status) -> Result<&'a str> {
+    let name = bucket
+        .name
+        .as_ref()
+        .with_context(|| format!("bucket {id}: it has no name; write that into {SUMMARY_FILE}"))?;
+    let settings = match bucket {
+        ExportedBucket { has_object_lock: true, .. } => " and Object Lock",
+        ExportedBucket { has_versions: true, .. } => " and versioning",
+        _ => "",
+    };
+    let depth = bucket.grouping_depth;
+    ensure!(
+        status.buckets.contains(name),
+        "{name}: there is no such bucket; create it, with a grouping depth of {depth}{settings}"
+    );
+    Ok(name)
+}
