@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Copies every bucket and object of one running Cairn cluster to another, and checks each copy.
+"""Copies every bucket and current object of one running Cairn cluster to another, and checks each copy.
 
+It fails, and says so, if that leaves versions, locks or settings behind.
 It only reads the old cluster. It needs `pip install 'boto3[crt]'`. See docs/upgrading.md.
 """
 
@@ -8,13 +9,16 @@ import argparse
 import base64
 import json
 import re
+import ssl
 import sys
 import tempfile
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from dataclasses import dataclass, replace
 from functools import partial
+from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from pathlib import Path
 from shutil import copyfileobj
 from typing import Any
@@ -27,6 +31,11 @@ from botocore.exceptions import BotoCoreError, ClientError
 Client = Any
 STORED_HEADERS = ("content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires", "x-amz-meta-")
 ALGORITHMS = ("CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256")
+UNCOPIED_SETTINGS = {
+    "versioning": ("get_bucket_versioning", "Status"),
+    "lifecycle rules": ("get_bucket_lifecycle_configuration", "Rules"),
+    "the bucket's tags": ("get_bucket_tagging", "TagSet"),
+}
 MAX_METADATA_BYTES = 2048
 # A longer body waits in a temporary file, so that its request can be sent again.
 BYTES_IN_MEMORY = 16 << 20
@@ -46,8 +55,30 @@ class Description:
     tags: dict[str, str]
 
 
-def connect(manifest: Path, threads: int) -> Client:
-    cluster = json.loads((manifest / "cluster.json" if manifest.is_dir() else manifest).read_text())
+def load(manifest: Path) -> Any:
+    return json.loads((manifest / "cluster.json" if manifest.is_dir() else manifest).read_text())
+
+
+def ask_admin(cluster: Any, path: str) -> Any:
+    """Gives nothing if the cluster's build has no such path."""
+    scheme, _, host = cluster["nodes"][0]["admin"].partition("://")
+    trust = ssl.create_default_context(cafile=cluster.get("authority_file"))
+    with closing(HTTPSConnection(host, timeout=60, context=trust) if scheme == "https" else HTTPConnection(host, timeout=60)) as node:
+        node.request("GET", path, headers={"authorization": f"Bearer {cluster['admin_token']}"})
+        answer = node.getresponse()
+        if answer.status not in (200, 404):
+            raise HTTPException(f"{host}{path}: {answer.read().decode().strip()}")
+        return json.load(answer) if answer.status == 200 else {}
+
+
+def operators_settings(cluster: Any) -> set[tuple[str, str]]:
+    """Those that S3 does not show, each with its bucket."""
+    unlisted = {(name, "`set-public unlisted`") for name in ask_admin(cluster, "/v1/status").get("unlisted_buckets", [])}
+    usage = ask_admin(cluster, "/v1/usage").get("buckets", [])
+    return unlisted | {(it["name"], f"`set-quota {it['quota_bytes']}B`") for it in usage if it["quota_bytes"] is not None}
+
+
+def connect(cluster: Any, threads: int) -> Client:
     s3 = boto3.client(
         "s3",
         endpoint_url=cluster["nodes"][0]["s3"],
@@ -177,6 +208,28 @@ def copy_settings(old: Client, new: Client, bucket: str, mirror: bool) -> None:
         new.delete_bucket_cors(Bucket=bucket)
 
 
+def left_behind(old: Client, new: Client, bucket: str) -> Iterator[str]:
+    """What S3 shows of a bucket, this does not copy, and the new cluster lacks."""
+
+    def read(s3: Client, call: str, field: str) -> Any:
+        try:
+            return (unless_missing(getattr(s3, call), Bucket=bucket) or {}).get(field)
+        except ClientError as error:
+            if error.response["Error"]["Code"] == "NotImplemented":
+                return None
+            raise
+
+    for name, place in UNCOPIED_SETTINGS.items():
+        if (value := read(old, *place)) and value != read(new, *place):
+            yield name
+    if read(old, "get_object_lock_configuration", "ObjectLockConfiguration"):
+        yield "Object Lock, with every retention and legal hold"
+    if read(old, *UNCOPIED_SETTINGS["versioning"]):
+        pages = old.get_paginator("list_object_versions").paginate(Bucket=bucket)
+        if any(not version["IsLatest"] for page in pages for version in page.get("Versions", [])):
+            yield "the versions that are not current"
+
+
 def pages_of_keys(s3: Client, bucket: str) -> Iterator[list[str]]:
     for page in s3.get_paginator("list_objects_v2").paginate(Bucket=bucket):
         yield [entry["Key"] for entry in page.get("Contents", [])]
@@ -207,10 +260,12 @@ def main() -> int:
     parser.add_argument("--threads", type=int, default=16, help="objects that are copied at once (default: 16)")
     arguments = parser.parse_args()
     try:
-        old, new = (connect(manifest, arguments.threads) for manifest in (arguments.old, arguments.new))
+        clusters = load(arguments.old), load(arguments.new)
+        old, new = (connect(cluster, arguments.threads) for cluster in clusters)
+        unset = operators_settings(clusters[0]) - operators_settings(clusters[1])
         buckets = [bucket["Name"] for bucket in old.list_buckets()["Buckets"]]
         extra = {bucket["Name"] for bucket in new.list_buckets()["Buckets"]} - set(buckets)
-    except (OSError, KeyError, ValueError, BotoCoreError, ClientError) as error:
+    except (OSError, KeyError, ValueError, BotoCoreError, ClientError, HTTPException) as error:
         sys.exit(f"cannot list both clusters; check that they run, and their cluster.json: {error}")
 
     total: Counter[str] = Counter()
@@ -218,6 +273,8 @@ def main() -> int:
         for bucket in buckets:
             try:
                 total += copy_bucket(old, new, bucket, arguments.mirror, pool)
+                if left := [*left_behind(old, new, bucket), *sorted(what for name, what in unset if name == bucket)]:
+                    raise CopyError(f"not copied: {'; '.join(left)}")
             except (BotoCoreError, ClientError, CopyError) as error:
                 print(f"{bucket}: {error}", file=sys.stderr)
                 total["failed"] += 1

@@ -119,3 +119,18 @@ class CopyAcross(unittest.TestCase):
 
         self.assert_says(last, "2 copied, 21 unchanged, 1 deleted, 0 failed")
         self.assertEqual(contents(self.new), contents(self.old))
+
+
+class LeftBehind(unittest.TestCase):
+    def test_versions_locks_and_settings_are_named(self):
+        old, at = old_client(), {"Bucket": "deeds"}
+        old.create_bucket(**at, ObjectLockEnabledForBucket=True)
+        for body in b"original", b"amended":
+            old.put_object(**at, Key="deed", Body=body)
+        old.put_bucket_tagging(**at, Tagging={"TagSet": [{"Key": "team", "Value": "legal"}]})
+        rule = {"Status": "Enabled", "Filter": {}, "Expiration": {"Days": 30}}
+        old.put_bucket_lifecycle_configuration(**at, LifecycleConfiguration={"Rules": [rule]})
+        done = subprocess.run(documented_commands()[-1], check=False, cwd=REPOSITORY, capture_output=True, text=True)
+        self.assertEqual((done.stdout.strip(), done.returncode), ("1 copied, 0 unchanged, 0 deleted, 2 failed", 1), done.stderr)
+        self.assertRegex(done.stderr, "deeds: not copied: versioning; lifecycle rules; the bucket's tags; Object Lock.* not current")
+        self.assertIn("limited: not copied: `set-public unlisted`; `set-quota 1024B`", done.stderr)

@@ -99,7 +99,24 @@ fn a_running_cluster_of_8f6f3dc_is_copied_across_as_the_manual_says() {
         cairn().get_program().into()
     });
     let old = Cluster::dev_of(&program, &[]);
-    run_with("copy_across", &cluster(&[]), &[("CAIRN_OLD_CLUSTER", old.manifest_path().into())]);
+    run_with(
+        "copy_across.CopyAcross",
+        &cluster(&[]),
+        &[("CAIRN_OLD_CLUSTER", old.manifest_path().into())],
+    );
+}
+
+#[test]
+fn a_copy_of_a_cluster_fails_and_says_what_it_left_behind() {
+    let old = cluster(&["--disks", "1"]);
+    old.admin(&["create-bucket", "limited"]).unwrap();
+    old.admin(&["set-quota", "limited", "1KiB"]).unwrap();
+    old.admin(&["set-public", "limited", "unlisted"]).unwrap();
+    run_with(
+        "copy_across.LeftBehind",
+        &cluster(&["--disks", "1"]),
+        &[("CAIRN_OLD_CLUSTER", old.manifest_path().into())],
+    );
 }
 
 fn put_back(tests: &str, old: &Cluster) {
