@@ -137,7 +137,7 @@ fn an_export_fails_if_it_can_save_only_the_bytes_of_an_object() {
 #[test]
 fn an_export_is_flushed_before_it_is_marked_as_finished_and_so_is_the_mark() {
     let image = Image::of([(object_key("k"), "body".into())]);
-    let [trace, folder] = ["trace", "export"].map(|it| image.0.path().join(it));
+    let [trace, folder] = ["trace", "saved"].map(|it| image.0.path().join(it));
     let mut traced = Command::new("strace");
     traced
         .args(["-y", "-e", "trace=write,syncfs,fsync", "-o"])
@@ -148,7 +148,7 @@ fn an_export_is_flushed_before_it_is_marked_as_finished_and_so_is_the_mark() {
     let trace = fs::read_to_string(trace).unwrap();
     let mut calls = Vec::from_iter(trace.lines().filter_map(|line| {
         let (call, rest) = line.split_once('(')?;
-        Some((call, rest.split_once('>')?.0.rsplit_once("/export")?.1))
+        Some((call, rest.split_once('>')?.0.rsplit_once("/saved")?.1))
     }));
     calls.dedup();
     let (list, mark) = ("/objects.jsonl", "/export.json");

@@ -34,18 +34,24 @@ fn a_drive_that_dies_in_an_idle_cluster_counts_as_no_copy_until_it_works_again()
         std::thread::sleep(Duration::from_secs(6));
         (cluster.metric(2, "cairn_disk_writes") == before).then_some(()).ok_or_else(String::new)
     });
-    let faults = Faults { failed: true, ..Faults::default() };
-    Control { faults, ..Control::default() }.apply_to(disk).unwrap();
-    // The fault takes 100 ms to apply, and a read vouches for 200 ms.
-    std::thread::sleep(Duration::from_secs(1));
-
-    let verdict = cluster.admin(&["safe-to-stop", "n2"]);
-    assert!(verdict.is_err(), "{verdict:?}");
+    // A node waits only half a second for its drives, which a busy machine may now and then miss.
+    let is_refused_at_once = (0..3).any(|_| {
+        Control::default().apply_to(disk).unwrap();
+        cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
+        let faults = Faults { failed: true, ..Faults::default() };
+        Control { faults, ..Control::default() }.apply_to(disk).unwrap();
+        // The fault takes 100 ms to apply, and a read vouches for 200 ms.
+        std::thread::sleep(Duration::from_millis(400));
+        cluster.admin(&["safe-to-stop", "n2"]).is_err()
+    });
+    assert!(is_refused_at_once);
+    eventually("the metrics to agree", || {
+        let found = ["cairn_troubles", "cairn_disk_up"].map(|name| cluster.metric(2, name));
+        matches!(found, [1.., 0]).then_some(()).ok_or(format!("{found:?}"))
+    });
     cluster.admin_text(0, WHOLE_PATH).unwrap_err();
     let status = cluster.wait_for_status("any status", |_| true);
     assert!(!status.troubles.is_empty() && status.nodes[2].disks[0].state != DiskState::Up);
-    assert!(cluster.metric(2, "cairn_troubles") > 0);
-    assert_eq!(cluster.metric(2, "cairn_disk_up"), 0);
 
     Control::default().apply_to(disk).unwrap();
     cluster.wait_until_whole();

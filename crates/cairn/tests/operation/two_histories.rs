@@ -74,7 +74,7 @@ fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
     cluster.wait_until_whole();
     assert_eq!(cluster.s3(0, "photos").get("key"), Ok(Some(b"later".into())));
 
-    let put_back = [&words(3)[1..3], &[export.to_str().unwrap()]].concat();
+    let put_back = [&words(3)[1..2], &[export.to_str().unwrap()]].concat();
     cluster.admin(&put_back).unwrap_err();
     assert_eq!(s3.get("key"), Ok(Some(b"later".into())));
     eventually("the last step", || cluster.admin(&[&put_back[..], &["--overwrite"]].concat()));

@@ -17,7 +17,7 @@ from support import MIB, BucketTest, client
 OLD = json.loads(Path(os.environ["CAIRN_OLD_CLUSTER"]).read_text())
 old = client(OLD["nodes"][1]["s3"], aws_access_key_id=OLD["access_key"], aws_secret_access_key=OLD["secret_key"])
 
-NEW_EACH_TIME = {"date", "last-modified", "x-amz-request-id", "x-amz-id-2", "x-amz-version-id", "connection"}
+NOT_CARRIED = {"date", "last-modified", "x-amz-request-id", "x-amz-id-2", "x-amz-version-id", "connection", "vary"}
 FILE_NAMES = ["müller/Urkunde 100%.pdf", "写真/猫.jpg", "иван/" + "ж" * 120]
 NO_FILE_NAMES = ["folder/", "x//y", "line\nbreak", "k" * 900]
 DESCRIBED = {
@@ -44,8 +44,8 @@ def facts(s3, bucket):
     for version in listing.get("Versions", []):
         at = {"Bucket": bucket, "Key": version["Key"], "VersionId": version["VersionId"]}
         got = s3.get_object(**at, ChecksumMode="ENABLED")
-        headers = {name: value for name, value in got["ResponseMetadata"]["HTTPHeaders"].items() if name not in NEW_EACH_TIME}
-        # Tags that 0.1.0 wrote are not counted.
+        headers = {name: value for name, value in got["ResponseMetadata"]["HTTPHeaders"].items() if name not in NOT_CARRIED}
+        # A get does not count tags that an earlier release wrote. The tags themselves are compared.
         headers.pop("x-amz-tagging-count", None)
         tags = s3.get_object_tagging(**at)["TagSet"]
         found.setdefault(version["Key"], []).append((version["IsLatest"], hash(got["Body"].read()), headers, tags))

@@ -1,12 +1,16 @@
 //! Whether a disk counts as a good copy. "Whole", "safe to stop" and the metrics all go by this.
 
 use std::fmt;
+use std::time::Duration;
 
 use cairn_map::{Disk, DiskId, Map};
 use futures::future::join_all;
 
 use super::Host;
 use crate::{DiskReport, NodeReport};
+
+/// A drive that was read so lately is not probed. Anybody may ask for health, and a probe costs a seek.
+const FRESH_FOR: Duration = Duration::from_millis(200);
 
 /// What keeps a disk from standing in for another.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,9 +55,9 @@ impl Host {
     /// A report for an operator who is about to act on it. An idle drive may have died since it was
     /// last read, so each is read first. One that is slow to answer is left to its watchdog.
     pub(super) async fn fresh_report(&self) -> NodeReport {
-        let (serving, moment) = (self.serving.lock().clone(), self.upkeep.peer_timeout / 5);
-        let looks = serving.values().map(|disk| disk.watchdog.look_afresh(moment));
-        self.node.env.runtime.within(moment, join_all(looks)).await;
+        let serving = self.serving.lock().clone();
+        let looks = serving.values().map(|disk| disk.watchdog.look_afresh(FRESH_FOR));
+        self.node.env.runtime.within(self.upkeep.peer_timeout / 2, join_all(looks)).await;
         self.report()
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use cairn_disk::{Activity, Command, Device, Io, IoId, Priority, SECTOR_BYTES, Sink};
-use futures::future::{Either, OptionFuture, join, select};
+use futures::future::{Either, OptionFuture, join, join_all, select};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -85,18 +85,14 @@ impl Watchdog {
         }
     }
 
-    /// Reads the copies of the superblock until one can be read. The first is submitted at once.
+    /// Submits a read of the superblock at once. If that fails, it tries every copy.
     fn probe(&self) -> impl Future<Output = ()> {
-        let offsets = cairn_store::superblock_offsets(self.size_bytes()).repeat(PROBE_PASSES);
-        let mut reads = offsets.into_iter().map(|offset| self.can_read(offset));
-        let first = reads.next();
+        let offsets = cairn_store::superblock_offsets(self.size_bytes());
+        let first = self.can_read(offsets[0]);
         async move {
-            for read in first.into_iter().chain(reads) {
-                if read.await == Ok(true) {
-                    return self.is_unreadable.store(false, SeqCst);
-                }
-            }
-            if !self.is_unreadable.swap(true, SeqCst) {
+            let all = offsets.repeat(PROBE_PASSES).into_iter().map(|offset| self.can_read(offset));
+            let works = first.await == Ok(true) || join_all(all).await.contains(&Ok(true));
+            if !self.is_unreadable.swap(!works, SeqCst) && !works {
                 tracing::warn!(path = "disk-unreadable", "a drive fails every read");
             }
         }

@@ -72,6 +72,21 @@ fn a_disk_whose_writes_hang_is_rebuilt() {
 }
 
 #[test]
+fn a_drive_that_dies_while_nobody_uses_it_or_asks_about_it_is_rebuilt() {
+    among_five(async |world| {
+        world.until_settled().await?;
+        sleep(ms(20_000)).await;
+        let faults = cairn_disk::Faults { failed: true, ..Default::default() };
+        world.machine(BROKEN).drives()[0].disk().set_faults(faults);
+        sleep(ms(15_000)).await;
+        assert!(was_any_given_up(&world));
+        until("it is rebuilt", || seats(&world, BROKEN) == 0).await?;
+        world.machine(BROKEN).drives()[0].disk().set_faults(Default::default());
+        until("it has seats again", || seats(&world, BROKEN) > 0).await
+    });
+}
+
+#[test]
 fn a_disk_whose_reads_hang_is_rebuilt() {
     a_drain_ends_beside(Ailment::HungDrive(Hang::Reads), "has stopped answering");
 }
