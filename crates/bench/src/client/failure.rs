@@ -61,8 +61,12 @@ pub fn outcome(result: &Result<(), Failure>) -> Outcome {
     match result {
         Ok(()) => Outcome::Acknowledged,
         // An error without a code may be a proxy's, which has merely stopped waiting.
-        Err(failure) if failure.sent && failure.code().is_some_and(|code| !code.is_empty()) => {
-            Outcome::Failed
+        Err(Failure { sent: true, cause: Cause::Status { status, code } }) if !code.is_empty() => {
+            if matches!(status, 400..500 | 501) {
+                Outcome::Refused
+            } else {
+                Outcome::Failed
+            }
         }
         Err(Failure { sent: true, .. }) => Outcome::Unknown,
         Err(Failure { sent: false, .. }) => Outcome::Refused,

@@ -100,9 +100,7 @@ impl Client {
 
     /// The ETag that the last answer gave its object, without quotation marks.
     pub fn etag(&self) -> Option<&str> {
-        let marks = ["\"", "&quot;", "&#34;"];
-        let etag = self.etag.as_deref()?;
-        Some(marks.iter().fold(etag, |it, mark| it.trim_start_matches(mark).trim_end_matches(mark)))
+        self.etag.as_deref().map(unquoted)
     }
 
     /// The version that the last answer named.
@@ -213,4 +211,9 @@ fn refusal(status: u16, document: &str) -> Cause {
 fn element<'a>(document: &'a str, name: &str) -> Option<&'a str> {
     let (_, rest) = document.split_once(&format!("<{name}>"))?;
     Some(rest.split_once('<')?.0)
+}
+
+fn unquoted(etag: &str) -> &str {
+    let marks = ["\"", "&quot;", "&#34;"];
+    marks.iter().fold(etag, |it, mark| it.trim_start_matches(mark).trim_end_matches(mark))
 }

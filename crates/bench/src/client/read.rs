@@ -89,6 +89,9 @@ impl Client {
                 "the range {range:?} of {value:?} ended at {offset}"
             )));
         }
+        if stated != format!("bytes {}-{}/{}", range.start, offset - 1, value.size_bytes) {
+            return Ok(Seen::Corrupt(format!("the range {range:?} came as `{stated}`")));
+        }
         Ok(Seen::Intact(value))
     }
 
@@ -115,6 +118,10 @@ impl Client {
             None if element(&listing, "IsTruncated") == Some("false") => Seen::Absent,
             None => return Err(Cause::Malformed("an empty listing that goes on").into()),
             Some(listed) if listed != name => Seen::Corrupt(format!("{listed} was listed instead")),
+            // No name begins with another.
+            Some(_) if listing.matches("<Key>").count() > 1 => {
+                Seen::Corrupt("a second key was listed".into())
+            }
             Some(_) => {
                 sized(element(&listing, "Size").and_then(|size| by_size(size.parse().ok()?)))
             }

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::sign::escape;
-use super::{Cause, Client, Failure, Request, Setup, element};
+use super::{Cause, Client, Failure, Request, Setup, element, unquoted};
 
 /// How many clients delete a run's versions at its end.
 const CLEANERS: usize = 32;
@@ -18,6 +18,7 @@ pub struct Listed {
     pub id: String,
     /// `None` for a delete marker.
     pub size_bytes: Option<u64>,
+    pub etag: Option<String>,
     pub is_latest: bool,
 }
 
@@ -32,6 +33,7 @@ impl Client {
                 name: element(entry, "Key")?.into(),
                 id: element(entry, "VersionId")?.into(),
                 size_bytes: element(entry, "Size").map(str::parse).transpose().ok()?,
+                etag: element(entry, "ETag").map(|it| unquoted(it).into()),
                 is_latest: element(entry, "IsLatest")?.parse().ok()?,
             })
         };

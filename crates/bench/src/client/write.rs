@@ -112,6 +112,7 @@ impl Client {
         // A slow completion is answered with 200 at once, and only the document tells how it went.
         let (head, document) = self.call(request).await?;
         if document.contains("<CompleteMultipartUploadResult") {
+            self.etag = element(&document, "ETag").map(Into::into);
             Ok(())
         } else {
             Err(refusal(head.status, &document).into())

@@ -9,8 +9,9 @@ use rand::Rng;
 
 use super::findings::{Findings, Probe};
 use super::ledger::Ledger;
-use crate::client::{Client, Failure, Seen, Setup, Upload, outcome};
+use crate::client::{Client, Failure, Listed, Seen, Setup, Upload, outcome};
 use crate::history::{Action, Clock, Operation, Outcome, Recorder};
+use crate::object::Value;
 use crate::sizes::{MIB, Sizes};
 
 /// A key is replaced by a new one after this many operations. That bounds the memory, the cost of a
@@ -134,12 +135,12 @@ impl Prober {
         let value = match seen {
             Seen::Absent => None,
             Seen::Intact(value) => {
-                let right = key.ledger.lock().etags.get(&value.generation).cloned();
-                // A value that was never put is for the history to report.
-                if let Some(right) = right.filter(|right| client.etag() != Some(right)) {
-                    let what = format!("the ETag of {value:?} is {right}, not {:?}", client.etag());
-                    self.report(client, key, probe, what);
+                let mut verdict = key.check_etag(value, client.etag());
+                if probe != Probe::List {
+                    verdict = verdict
+                        .and(key.ledger.lock().versions.check_id(client.version_id(), value));
                 }
+                verdict.unwrap_or_else(|what| self.report(client, key, probe, what));
                 Some(value.id())
             }
             Seen::Corrupt(what) => {
@@ -187,6 +188,10 @@ impl Prober {
         };
         let write = key.ledger.lock().end_write(pending, self.now(), outcome(&result));
         self.record(&write);
+        if result.is_ok() && probe != Probe::Delete {
+            key.check_etag(value, client.etag())
+                .unwrap_or_else(|what| self.report(client, key, probe, what));
+        }
         if let Some(id) = client.version_id().filter(|_| result.is_ok()) {
             let value = (probe != Probe::Delete).then_some(value);
             let added = key.ledger.lock().versions.add(id, value, write.start..write.end);
@@ -212,7 +217,11 @@ impl Prober {
         let verdict = match id {
             Some(id) if probe == Probe::GetVersion => {
                 let seen = client.get_version(key.id, &id).await?;
-                key.ledger.lock().versions.check_get(&id, seen, &(start..self.now()))
+                let etag = match seen {
+                    Seen::Intact(value) => key.check_etag(value, client.etag()),
+                    _ => Ok(()),
+                };
+                etag.and(key.ledger.lock().versions.check_get(&id, seen, &(start..self.now())))
             }
             Some(id) => {
                 client.delete_version(&name, &id).await?;
@@ -221,7 +230,8 @@ impl Prober {
             }
             None => {
                 let listed = client.list_versions(&name).await?;
-                key.ledger.lock().versions.check_listing(&listed, &(start..self.now()))
+                let entries = listed.iter().try_for_each(|it| key.check_entry(&name, it));
+                entries.and(key.ledger.lock().versions.check_listing(&listed, &(start..self.now())))
             }
         };
         verdict.unwrap_or_else(|what| self.report(client, key, probe, what));
@@ -251,6 +261,28 @@ impl Prober {
 impl Key {
     fn new(id: u64) -> Arc<Self> {
         Arc::new(Self { id, ledger: Mutex::default() })
+    }
+
+    /// A value that was never put is for the history to report.
+    fn check_etag(&self, value: Value, etag: Option<&str>) -> Result<(), String> {
+        match self.ledger.lock().etags.get(&value.generation) {
+            Some(right) if etag != Some(right) => {
+                Err(format!("the ETag of {value:?} is {right}, not {etag:?}"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_entry(&self, name: &str, entry: &Listed) -> Result<(), String> {
+        if entry.name != name {
+            return Err(format!("{} was listed too", entry.name));
+        }
+        let Some(size_bytes) = entry.size_bytes else { return Ok(()) };
+        let value = self.ledger.lock().value_of_size(size_bytes);
+        self.check_etag(
+            value.ok_or("a version is listed that was never put")?,
+            entry.etag.as_deref(),
+        )
     }
 
     pub fn has_versions(&self) -> bool {

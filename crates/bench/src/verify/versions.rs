@@ -90,6 +90,17 @@ impl Versions {
         }
     }
 
+    /// Checks the `id` that a read of the current version gave with `value`.
+    pub fn check_id(&self, id: Option<&str>, value: Value) -> Result<(), String> {
+        match self.0.iter().find(|it| (Some(&*it.id) == id) != (it.value == Some(value))) {
+            Some(it) => Err(format!(
+                "{value:?} came as the version {id:?}, but {} is {:?}",
+                it.id, it.value
+            )),
+            None => Ok(()),
+        }
+    }
+
     /// Entries of writes that were not acknowledged are passed over.
     pub fn check_listing(&self, listed: &[Listed], time: &Range<u64>) -> Result<(), String> {
         if (0..).zip(listed).any(|(place, entry)| entry.is_latest != (place == 0)) {
@@ -139,6 +150,7 @@ mod tests {
             name: "key".into(),
             id: id.into(),
             size_bytes: history().find(&id.to_string()).and_then(|it| Some(it.value?.size_bytes)),
+            etag: None,
             is_latest: place == 0,
         };
         ids.chars().enumerate().map(entry).collect()
@@ -154,6 +166,15 @@ mod tests {
         (resized[2].size_bytes, twice_latest[1].is_latest) = (None, true);
         assert!(!passes(&resized) && !passes(&twice_latest));
         assert!(history().add("a", None, LATE).is_err());
+    }
+
+    #[test]
+    fn a_value_comes_with_the_id_that_its_put_got() {
+        let ids = [Some("a"), Some("b"), Some("m"), Some("x"), None];
+        let verdicts = |value| ids.map(|id| history().check_id(id, value).is_ok());
+        assert_eq!(verdicts(FIRST), [true, false, false, false, false]);
+        let unacknowledged = Value { generation: 2, size_bytes: 40 };
+        assert_eq!(verdicts(unacknowledged), [false, false, false, true, true]);
     }
 
     #[test]

@@ -34,6 +34,10 @@ pub enum Flaw {
     ListsNothing,
     RefusesRanges,
     ServesWrongEtag,
+    AcknowledgesWithWrongEtag,
+    StoresRefusedPuts,
+    MisnamesRanges,
+    ListsAnotherKeyToo,
 }
 
 #[derive(Default)]
@@ -127,10 +131,20 @@ impl State {
             }
             ("POST", Some(key), Some(id)) => {
                 let parts = self.uploads.remove(id).unwrap();
-                self.put(flaw, key, parts.concat().into(), &parts);
-                return reply(200, "<CompleteMultipartUploadResult/>");
+                let etag = self.put(flaw, key, parts.concat().into(), &parts);
+                return reply(200, format!("<CompleteMultipartUploadResult><ETag>{etag}</ETag>"));
             }
-            ("PUT", Some(key), None) => self.put(flaw, key, request.body().clone(), &[]),
+            ("PUT", Some(key), None) => {
+                let etag = self.put(flaw, key, request.body().clone(), &[]);
+                let mut response = match flaw {
+                    Flaw::StoresRefusedPuts => {
+                        reply(403, "<Error><Code>AccessDenied</Code></Error>")
+                    }
+                    _ => reply(200, ""),
+                };
+                response.headers_mut().insert("etag", etag.parse().unwrap());
+                return response;
+            }
             ("DELETE", Some(key), None) if flaw != Flaw::IgnoresDeletes => {
                 self.objects.remove(key);
                 self.first_values.remove(key);
@@ -140,17 +154,19 @@ impl State {
         reply(200, "")
     }
 
-    fn put(&mut self, flaw: Flaw, key: &str, value: Bytes, parts: &[Bytes]) {
+    /// Gives the ETag to answer with.
+    fn put(&mut self, flaw: Flaw, key: &str, value: Bytes, parts: &[Bytes]) -> String {
         let digests: Vec<_> = parts.iter().flat_map(Md5::digest).collect();
         let etag = match parts.len() {
             0 => hex::encode(Md5::digest(&value)),
             count => format!("{}-{count}", hex::encode(Md5::digest(digests))),
         };
-        self.etags.insert((key.into(), value.len()), etag);
+        self.etags.insert((key.into(), value.len()), etag.clone());
         if flaw != Flaw::LosesPuts {
             self.first_values.entry(key.into()).or_insert(value.clone());
             self.objects.insert(key.into(), value);
         }
+        if flaw == Flaw::AcknowledgesWithWrongEtag { "0".into() } else { etag }
     }
 
     fn get(&self, flaw: Flaw, key: &str, request: &Request<Bytes>) -> Response<Full<Bytes>> {
@@ -181,6 +197,7 @@ impl State {
             return reply(416, "<Error><Code>InvalidRange</Code></Error>".into());
         }
         let mut response = reply(206, value[first..=last].to_vec());
+        let first = if flaw == Flaw::MisnamesRanges { 0 } else { first };
         let range = format!("bytes {first}-{last}/{}", value.len());
         response.headers_mut().insert("content-range", range.parse().unwrap());
         response
@@ -192,6 +209,7 @@ impl State {
         let entry = found.map(|value| {
             let (size, etag) = (value.len(), &self.etags[&(key.clone(), value.len())]);
             format!("<Key>{key}</Key><Size>{size}</Size><ETag>&quot;{etag}&quot;</ETag>")
+                + if flaw == Flaw::ListsAnotherKeyToo { "<Key>ghost</Key>" } else { "" }
         });
         let mut response =
             reply(200, format!("<IsTruncated>false</IsTruncated>{}", entry.unwrap_or_default()));

@@ -86,8 +86,16 @@ fn bench_finds_each_kind_of_wrong_get_without_a_history() {
 
 #[test]
 fn verify_finds_each_flaw() {
-    let others =
-        [Flaw::IgnoresDeletes, Flaw::ListsNothing, Flaw::RefusesRanges, Flaw::ServesWrongEtag];
+    let others = [
+        Flaw::IgnoresDeletes,
+        Flaw::ListsNothing,
+        Flaw::RefusesRanges,
+        Flaw::ServesWrongEtag,
+        Flaw::AcknowledgesWithWrongEtag,
+        Flaw::StoresRefusedPuts,
+        Flaw::MisnamesRanges,
+        Flaw::ListsAnotherKeyToo,
+    ];
     for flaw in WRONG_GETS.into_iter().chain(others) {
         let code =
             against(&FakeStore::start(flaw), &format!("{FAST_VERIFY} --fail-fast --duration 2m"));
