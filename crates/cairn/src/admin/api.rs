@@ -462,6 +462,18 @@ pub struct ObjectName {
     pub key: String,
 }
 
+/// Names an object, or one of its versions.
+#[derive(Debug, Clone, clap::Args, Deserialize)]
+pub struct VersionName {
+    /// Its bucket
+    pub bucket: String,
+    /// Its key
+    pub key: String,
+    /// The id of a version [default: the current one]
+    #[arg(long = "version-id", id = "version_id", value_name = "ID")]
+    pub version: Option<String>,
+}
+
 /// Where an object's copies are.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Location {

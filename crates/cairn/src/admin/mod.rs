@@ -29,8 +29,8 @@ use hyper::body::Incoming;
 use tower::ServiceExt;
 
 use self::api::{
-    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes, ObjectName,
-    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes,
+    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VersionName,
 };
 use crate::daemon::{CONTENT_TYPE, Daemon, Metrics};
 use crate::system;
@@ -142,8 +142,8 @@ async fn usage(State(daemon): Shared) -> Answer<Json<UsageReport>> {
     usage::report(&daemon).await.map(Json).map_err(unavailable)
 }
 
-async fn locate(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<Json<Location>> {
-    status::locate(&daemon, &name.bucket, &name.key).await.map(Json).map_err(unavailable)
+async fn locate(State(daemon): Shared, Query(name): Query<VersionName>) -> Answer<Json<Location>> {
+    status::locate(&daemon, &name).await.map(Json).map_err(unavailable)
 }
 
 async fn safe_to_stop(

@@ -22,7 +22,7 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::api::ObjectName;
+use super::api::{ObjectName, VersionName};
 use super::tickets::{Ticket, Tickets};
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
@@ -70,14 +70,6 @@ struct Listed {
     size_bytes: u64,
     modified_ms: u64,
     link: String,
-}
-
-/// An object, or one of its versions.
-#[derive(Deserialize)]
-pub(super) struct VersionName {
-    pub bucket: String,
-    pub key: String,
-    version: Option<String>,
 }
 
 #[derive(Serialize)]

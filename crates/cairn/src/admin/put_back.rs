@@ -16,7 +16,8 @@ use cairn_s3::ObjectDescription;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::objects::{VersionName, next_piece, receive, refused, versions_of, write};
+use super::api::VersionName;
+use super::objects::{next_piece, receive, refused, versions_of, write};
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
 

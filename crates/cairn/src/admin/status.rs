@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
-use cairn_cluster::{Diagnosis, Release, can_forget, key};
-use cairn_map::{Disk, Map, PartitionId, Presence, Public};
+use anyhow::{Context, Result, ensure};
+use cairn_cluster::{Diagnosis, ObjectInfo, Release, VersionId, can_forget, key};
+use cairn_map::{Disk, Level, Map, PartitionId, Presence, Public};
 use cairn_store::Stat;
 use futures::{StreamExt, stream};
 
-use super::api::{DiskState, DiskStatus, Doubt, Location, NodeJobs, NodeStatus, Replica, Status};
+use super::api::{
+    DiskState, DiskStatus, Doubt, Location, NodeJobs, NodeStatus, Replica, Status, VersionName,
+};
 use super::service;
 use crate::daemon::{AdminCall, Daemon, LocalDisk};
 
@@ -170,23 +172,30 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
 }
 
 /// Asks each member of an object's partition what it has. No quorum is needed, and nothing is mended.
-pub async fn locate(daemon: &Daemon, bucket: &str, name: &str) -> Result<Location> {
+pub async fn locate(daemon: &Daemon, name: &VersionName) -> Result<Location> {
     let coordinator = daemon.host()?.coordinator();
-    let key = key::object(&*coordinator.bucket(bucket).await?, name)?;
-    let map = coordinator.node().map();
+    let bucket = coordinator.bucket(&name.bucket).await?;
+    let (key, map) = (key::object(&bucket, &name.key)?, coordinator.node().map());
+    let only = (!bucket.settings.versioning.has_versions()).then_some(VersionId::Null);
+    let wanted = name.version.as_deref().map(str::parse).transpose()?.or(only);
+    ensure!(
+        wanted.is_some() || map.active_level() >= Level::THIRD,
+        "the bucket has versions; name one with --version-id, or finish the upgrade"
+    );
     let members = key::partition(&map, &key).and_then(|partition| map.members(partition));
     let members = members.context("no partitions are placed yet")?;
     let replicas = members.disks.iter().map(async |member| {
         let (node, disk) = (map.node(member.node)?, map.disk(member.disk)?);
-        let stat = daemon.send::<Option<Stat>>(node, AdminCall::Stat(disk.id, key.clone())).await;
-        let version = stat.as_ref().ok().and_then(|stat| Some(stat.as_ref()?.version));
-        let holds = match stat.map(|stat| stat.map(|stat| stat.object)) {
-            Err(error) => format!("unknown: {error:#}"),
-            Ok(None) => "nothing".into(),
-            Ok(Some(None)) => "a tombstone".into(),
-            Ok(Some(Some(object))) if object.damaged => "a damaged copy".into(),
-            Ok(Some(Some(object))) => format!("{} bytes", object.size_bytes),
+        let ask = async {
+            let id = match wanted {
+                Some(id) => id,
+                None => daemon.send(node, AdminCall::CurrentVersion(disk.id, key.clone())).await?,
+            };
+            let stat: Option<Stat> =
+                daemon.send(node, AdminCall::Stat(disk.id, key::register(&key, id))).await?;
+            anyhow::Ok((stat.map(|it| it.version), describe(id, stat)))
         };
+        let (version, holds) = ask.await.unwrap_or_else(|why| (None, format!("unknown: {why:#}")));
         Some(Replica {
             node: node.name.clone(),
             disk: disk.path.clone().into(),
@@ -198,4 +207,15 @@ pub async fn locate(daemon: &Daemon, bucket: &str, name: &str) -> Result<Locatio
     });
     let replicas = futures::future::join_all(replicas).await.into_iter().flatten().collect();
     Ok(Location { partition: members.partition.0, replicas })
+}
+
+fn describe(id: VersionId, stat: Option<Stat>) -> String {
+    let Some(stat) = stat else { return "nothing".into() };
+    let what = match ObjectInfo::of(&stat) {
+        None => "a tombstone".into(),
+        Some(_) if stat.is_damaged() => "a damaged copy".into(),
+        Some(object) if object.is_marker() => "a delete marker".into(),
+        Some(object) => format!("{} bytes", object.size_bytes),
+    };
+    if id == VersionId::Null { what } else { format!("{what} ({id})") }
 }

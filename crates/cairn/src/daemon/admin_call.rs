@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, to_value};
 
 use super::Daemon;
+use crate::offline::current_version;
 
 /// Unless it says otherwise, an admin call is answered with the state of the node's disks afterwards.
 #[derive(Serialize, Deserialize)]
@@ -45,6 +46,9 @@ pub enum AdminCall {
     IsFinishing,
     /// Answered with whether the node has been told to stop.
     IsStopping,
+    /// Answered with the version that is current on this disk, given the null version's key. It needs
+    /// the third feature level.
+    CurrentVersion(DiskId, Key),
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -66,7 +70,7 @@ impl AdminCall {
     fn timeout(&self) -> Duration {
         Duration::from_secs(match self {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
-            Self::AdminUrl => 3,
+            Self::AdminUrl | Self::CurrentVersion(..) => 3,
             Self::IsFinishing => 1,
             Self::Identify | Self::IsStopping => 3,
             Self::OpenMissingDisks => 30,
@@ -130,6 +134,9 @@ impl Daemon {
             AdminCall::IsStopping => return Ok(self.stopping.get().is_some().into()),
             AdminCall::Vitals => return Ok(to_value(self.console.vitals())?),
             AdminCall::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
+            AdminCall::CurrentVersion(disk, null) => {
+                return Ok(to_value(current_version(&store(disk)?, &null).await?)?);
+            }
             AdminCall::Picture(cells) => {
                 let pictures = self.host()?.disks().into_iter().filter_map(|(path, state)| {
                     let DiskState::Serving(disk) = state else { return None };

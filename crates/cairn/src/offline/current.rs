@@ -1,8 +1,8 @@
 //! Which of the versions on one disk are current, as far as that disk knows.
 
 use anyhow::Result;
-use cairn_cluster::Position;
 use cairn_cluster::key::{self, Kind};
+use cairn_cluster::{Position, VersionId};
 use cairn_store::{Error, Handle, Key, Version};
 
 /// Only tombstones lie above a name's newest version, and seldom many.
@@ -32,6 +32,14 @@ impl CurrentVersions {
         };
         Ok(rival < Some(key::position(key, version)))
     }
+}
+
+/// Of the name whose null version is at `null`.
+pub async fn current_version(store: &Handle, null: &Key) -> Result<VersionId> {
+    let value = store.stat(null.clone()).await?.filter(|it| it.object.is_some());
+    let newest = newest_with_an_id(store, null).await?;
+    let above = newest.filter(|_| newest > value.map(|it| Position::of(it.version)));
+    Ok(above.map_or(VersionId::Null, VersionId::Own))
 }
 
 async fn newest_with_an_id(store: &Handle, null: &Key) -> Result<Option<Position>> {

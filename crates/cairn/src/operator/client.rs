@@ -13,8 +13,9 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, SendBody};
 
 use crate::admin::api::{
-    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes, ObjectName,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes,
     SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VERIFY_PATH,
+    VersionName,
 };
 use crate::admin::put_back::{self, Holdings, Request};
 use crate::daemon::Verification;
@@ -77,9 +78,10 @@ impl AdminClient {
         self.read(request.header("authorization", &self.authorization).call())
     }
 
-    pub(crate) fn locate(&self, name: &ObjectName) -> Result<Location> {
+    pub(crate) fn locate(&self, name: &VersionName) -> Result<Location> {
         let request = self.agent(QUESTION_TIMEOUT)?.get(format!("{}{LOCATE_PATH}", self.url));
         let request = request.query("bucket", &name.bucket).query("key", &name.key);
+        let request = request.query_pairs(name.version.iter().map(|it| ("version", it)));
         self.parse(request.header("authorization", &self.authorization).call())
     }
 

@@ -18,7 +18,7 @@ use serde::Serialize;
 
 pub use self::client::AdminClient;
 pub use self::verify::verify;
-use crate::admin::api::{Command, ObjectName, Status};
+use crate::admin::api::{Command, Status, VersionName};
 use crate::config::Config;
 use crate::manifest::Manifest;
 
@@ -75,7 +75,7 @@ enum Action {
         usage: bool,
     },
     /// Shows where an object's copies are, and what each holds
-    Locate(ObjectName),
+    Locate(VersionName),
     /// Lists the access keys, and what each may do
     Keys,
     /// Shows the progress of rebuilds and moves until they are over and the cluster is whole

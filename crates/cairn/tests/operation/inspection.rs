@@ -34,6 +34,34 @@ fn locate_names_three_disks_and_what_each_holds() {
 }
 
 #[test]
+fn locate_shows_the_current_version_or_the_one_that_is_named() {
+    let cluster = Cluster::dev(&["--disks", "1"]);
+    let s3 = cluster.s3(0, "photos");
+    let set_versioning = |mode: &str| {
+        let xml =
+            format!("<VersioningConfiguration><Status>{mode}</Status></VersioningConfiguration>");
+        s3.configure("versioning", &xml).unwrap();
+    };
+    let wait_for = |options: &[&str], words: &str| {
+        eventually(words, || {
+            let table = cluster.admin(&[&["locate", "photos", "key"], options].concat())?;
+            (table.matches(words).count() == 3).then_some(()).ok_or(table)
+        });
+    };
+    s3.create_bucket().unwrap();
+    s3.put("key", &[7; 111]).unwrap();
+    set_versioning("Enabled");
+    s3.put("key", &[7; 222]).unwrap();
+    wait_for(&[], "222 bytes");
+    s3.delete("key").unwrap();
+    wait_for(&[], "a delete marker");
+    wait_for(&["--version-id", "null"], "111 bytes");
+    set_versioning("Suspended");
+    s3.put("key", &[7; 333]).unwrap();
+    wait_for(&[], "333 bytes");
+}
+
+#[test]
 fn status_counts_the_index_as_used_as_admission_does() {
     let cluster = Cluster::dev(&["--disks", "1"]);
     let s3 = cluster.s3(0, "photos");
