@@ -138,7 +138,19 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     let config = configs.last().context("a cluster has nodes")?;
 
     system::make_private_folder(&shared)?;
-    secrets::provide(&shared)?;
+    // Once the cluster exists, an empty registry or a missing secret is a lost one, and must not be
+    // made again.
+    let is_new = !out.join(Manifest::FILE).exists();
+    if is_new {
+        secrets::provide(&shared)?;
+    }
+    for file in configs.iter().flat_map(|it| [&it.secret_file, &it.admin_token_file]) {
+        ensure!(
+            file.exists() || !file.starts_with(&shared),
+            "{} is missing, and the cluster would not accept a new one; copy it back from a node",
+            file.display()
+        );
+    }
     if args.tls {
         let authority = Authority::provide(&out, &shared)?;
         configs.iter().try_for_each(|config| authority.certify(config))?;
@@ -147,8 +159,6 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         bundles::check(&shared, config)?;
     }
     let founding = founding(&out.join(FOUNDING_FILE))?;
-    // Once the cluster exists, an empty registry is a lost one, and must not be founded again.
-    let is_new = !out.join(Manifest::FILE).exists();
     if is_new {
         let found = async {
             let etcd = config.registry.connect_to_etcd(None)?;
@@ -294,6 +304,10 @@ fn parse_hosts(text: &str, default_port: u16) -> Result<Vec<Machine>> {
             [host, zone, name] => (host, zone, Some(name)),
             _ => bail!("line {number} is not HOST[:PORT] [ZONE [NAME]]"),
         };
+        ensure!(
+            !is_odd_address(host),
+            "line {number}: write {host} as four decimal numbers up to 255, with no leading zeros"
+        );
         let addresses = host.to_socket_addrs().or_else(|_| (host, default_port).to_socket_addrs());
         let address = addresses
             .ok()
@@ -318,6 +332,13 @@ fn parse_hosts(text: &str, default_port: u16) -> Result<Vec<Machine>> {
         bail!("other machines cannot reach {name} at {ip}; give its address instead of its name");
     }
     Ok(machines)
+}
+
+/// The system's resolver would read `10.0.0.011` as octal, and `10.1` as `10.0.0.1`.
+fn is_odd_address(host: &str) -> bool {
+    let host = host.rsplit_once(':').map_or(host, |(host, _port)| host);
+    let is_number = |it: &str| it.parse::<u64>().is_ok() || it.to_lowercase().starts_with("0x");
+    host.split('.').all(is_number) && host.parse::<IpAddr>().is_err()
 }
 
 #[cfg(test)]
@@ -348,6 +369,9 @@ mod tests {
         assert!(complaint("10.0.0.1\n10.0.0.1:9002").starts_with("line 2: another node uses"));
         assert!(complaint("10.0.0.1\n10.0.0.2 z n1").starts_with("line 2: another node is called"));
         assert!(complaint("10.0.0.1\n10.0.0.2").contains("at least 3"));
+        for host in ["10.0.0.011", "10.0.0.011:9000", "10.1", "0xa.0.0.1"] {
+            assert!(complaint(host).contains("no leading zeros"), "{host}");
+        }
         assert!(complaint("10.0.0.1\n10.0.0.2\nlocalhost").contains("cannot reach n3"));
     }
 }

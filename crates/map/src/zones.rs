@@ -2,11 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use unicode_normalization::UnicodeNormalization;
+
 use crate::{Map, Refusal};
 
-/// The same for names that differ only in case or blanks.
+/// The same for names that differ only in case or blanks, in their Unicode form, or in the kind of a dash.
 fn likeness(zone: &str) -> String {
-    zone.replace(is_blank, "").to_lowercase()
+    let is_dash = |it| matches!(it, '\u{2010}'..='\u{2015}' | '\u{2212}');
+    String::from_iter(zone.nfkc()).replace(is_blank, "").replace(is_dash, "-").to_lowercase()
 }
 
 /// Whether it cannot be seen. Some have no width.
@@ -51,8 +54,9 @@ impl Map {
         let warn = |spellings: BTreeMap<_, _>| {
             let each = spellings.iter().map(|(zone, node)| format!("{zone:?} (as on {node})"));
             format!(
-                "the zones {} differ only in case or blanks, and each may get a copy of the same \
-                 object; if they are one place, give its nodes the same `zone`, and restart them",
+                "the zones {} differ only in case or blanks or look-alike characters, and each may get \
+                 a copy of the same object; if they are one place, give its nodes the same \
+                 `zone`, and restart them",
                 Vec::from_iter(each).join(" and ")
             )
         };
@@ -109,5 +113,14 @@ mod tests {
             assert_eq!(map.check_zone(name, zone), Ok(()));
         }
         assert!(map.check_zone("n2", "RACK-1").is_err());
+    }
+
+    #[test]
+    fn a_zone_that_only_looks_like_another_is_refused() {
+        for (zone, is_allowed) in
+            [("Zu\u{308}rich-1", false), ("Z\u{fc}rich\u{2013}1", false), ("Z\u{fc}rich-2", true)]
+        {
+            assert_eq!(check_zone(zone, ["Z\u{fc}rich-1"]).is_ok(), is_allowed, "{zone}");
+        }
     }
 }

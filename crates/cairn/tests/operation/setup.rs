@@ -145,3 +145,24 @@ fn a_node_of_dev_that_is_started_by_hand_renews_its_pid_file() {
     cluster.wait_until_ready(1);
     assert_eq!(cluster.pid(1), node.pid());
 }
+
+#[test]
+fn a_repeat_makes_no_new_secret_in_place_of_one_that_is_missing() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up(&etcd, 3);
+    for name in ["cluster.secret", "admin.token"] {
+        let (file, aside) =
+            (cluster.folder().join("nodes").join(name), cluster.folder().join(name));
+        fs::rename(&file, &aside).unwrap();
+        let output = cluster.setup_command(&etcd, &[]).output().unwrap();
+        let complaint = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success()
+                && complaint.contains(&format!("{name} is missing"))
+                && !file.exists(),
+            "{complaint}"
+        );
+        fs::rename(&aside, &file).unwrap();
+    }
+    cluster.run_setup(&etcd, &[]);
+}
