@@ -62,7 +62,7 @@ pub fn outcome(result: &Result<(), Failure>) -> Outcome {
         Ok(()) => Outcome::Acknowledged,
         // An error without a code may be a proxy's, which has merely stopped waiting.
         Err(Failure { sent: true, cause: Cause::Status { status, code } }) if !code.is_empty() => {
-            if matches!(status, 400..500 | 501) {
+            if matches!(status, 400..=499 | 501) {
                 Outcome::Refused
             } else {
                 Outcome::Failed

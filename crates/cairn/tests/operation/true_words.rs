@@ -47,7 +47,7 @@ fn a_drive_that_dies_in_an_idle_cluster_counts_as_no_copy_until_it_works_again()
     assert!(is_refused_at_once);
     eventually("the metrics to agree", || {
         let found = ["cairn_troubles", "cairn_disk_up"].map(|name| cluster.metric(2, name));
-        matches!(found, [1.., 0]).then_some(()).ok_or(format!("{found:?}"))
+        (found[0] > 0 && found[1] == 0).then_some(()).ok_or(format!("{found:?}"))
     });
     cluster.admin_text(0, WHOLE_PATH).unwrap_err();
     let status = cluster.wait_for_status("any status", |_| true);
