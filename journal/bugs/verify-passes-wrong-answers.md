@@ -1,25 +1,27 @@
-# `cairn verify` passes a wrong 416 and a wrong ETag
+# `cairn verify` passes eight kinds of wrong answer
 
-Kind: checks. Status: fixed. Found by: the review of commit 13e223f.
+Kind: wrong answer. Status: fixed. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
-Against a store that refused every range, or gave every object a wrong ETag, it found no violation.
+Behind a proxy that lied, it passed a refused put that was stored, wrong ETags from puts, completions, gets by version and listings of versions, a wrong version id, a wrong `Content-Range`, and a listed key that was never put.
 
 ## Cause
 
-Any `InvalidRange` was excused as a race with a shorter value, and no read looked at the ETag.
+It read only a part of each answer, and let any write with an error take effect.
 
 ## Fix
 
-A 416 passes only if the key's writes allow a value that short at that time. The ETag of each get, head and listing is compared with the MD5 of what was put (`bench/src/verify/prober.rs`).
+It checks those, and records a 4xx or 501 with an S3 code as refused.
+
+## Where else it was sought
+
+A listing of versions could also show another key, or a size that was never put. `cairn bench` shares the rule for refusals.
 
 ## Test
 
-`verify_finds_each_flaw`, with two more flaws.
+`verify_finds_each_flaw` (`bench/tests/stores/main.rs`) has four more flaws, and there is `a_value_comes_with_the_id_that_its_put_got`. That store has no versions, so only the review's proxy has tried wrong ETags of those.
 
 ## Cost
 
-`verify` hashes what it puts. It now reports a store whose ETags are not MD5 digests, as with some kinds of encryption.
-
-Attacked: with the comparison of ETags taken out, `verify_finds_each_flaw` fails for that flaw. The rest was only read. A write's answer is not checked for its ETag.
+None for the cluster.

@@ -1,0 +1,30 @@
+# Putting an export back
+
+The runbook for a diverged disk exports it, erases it, and puts its objects back. [The export had only bytes](bugs/an-export-saves-only-bytes.md), and no command put it back.
+Only the chosen design was built. The others were ruled out by reading, so there are no numbers.
+
+## How objects go back
+
+| Way | For | Against |
+|---|---|---|
+| A script over S3 | No new endpoint. | S3 refuses a retention that has ended, and some metadata that it gave out. An ETag of parts takes the same parts again. A rescue would need Python and boto3. |
+| The stored record, as it is | Nothing can be left out. | Nobody can read the export without Cairn, and a node would store bytes unchecked. |
+| **A description in JSON, through the admin port** | Readable, checked on the way in, and one write for each version. | A new field must be added to it. The records are taken apart by name, so the compiler says so. |
+
+Old version ids and dates are not kept. An id is a place in the key's order, and a write beneath later ones, or under a floor, would need a new rule of the protocol.
+For the same reason a version is a new one to its bucket, and gets the default retention if it has none.
+
+## What is written
+
+Nothing says which side of a divergence wrote later. So by default a key is left, and named, if the cluster's current version is one that the export does not know.
+Each write is conditional on what was seen, so a client's put in between is not undone either.
+
+A second run must add nothing, or it would pile up locked copies. With new ids, a version can only be known by its description. Each held version stands for one line at most,
+so a value that was put twice comes back twice. After an older version is written, the newest is written again, to be current.
+A test cuts a run short after every step, for all histories of up to four versions.
+
+A delete in a bucket without versions leaves nothing lasting. So an object that only the other side deleted comes back, and the manual says so.
+
+## Flushing
+
+One `syncfs` covers millions of small files, where an `fsync` of each would take hours on a hard disk. `export.json` comes after it and counts the lines, so an export or a copy that was cut short is refused.
