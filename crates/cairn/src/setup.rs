@@ -144,19 +144,19 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     if is_new {
         secrets::provide(&shared)?;
     }
-    for file in configs.iter().flat_map(|it| [&it.secret_file, &it.admin_token_file]) {
-        ensure!(
-            file.exists() || !file.starts_with(&shared),
-            "{} is missing, and the cluster would not accept a new one; copy it back from a node",
-            file.display()
-        );
-    }
     if args.tls {
         let authority = Authority::provide(&out, &shared)?;
         configs.iter().try_for_each(|config| authority.certify(config))?;
     }
     for config in configs.iter().filter(|it| revised.contains(&&*it.name)) {
         bundles::check(&shared, config)?;
+    }
+    for file in configs.iter().flat_map(|it| [&it.secret_file, &it.admin_token_file]) {
+        ensure!(
+            file.exists() || !file.starts_with(&shared),
+            "{} is missing, and the cluster would not accept a new one; copy it back from a node",
+            file.display()
+        );
     }
     let founding = founding(&out.join(FOUNDING_FILE))?;
     if is_new {

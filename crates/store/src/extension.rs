@@ -68,8 +68,12 @@ impl Serialize for Extension {
 
 impl<'de> Deserialize<'de> for Extension {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let bytes = <&[u8]>::deserialize(deserializer)?;
-        Self::from_bytes(bytes).ok_or_else(|| D::Error::custom("an extension is too long"))
+        // JSON has no bytes to borrow.
+        let extension = match deserializer.is_human_readable() {
+            true => Self::from_bytes(&Vec::deserialize(deserializer)?),
+            false => Self::from_bytes(<&[u8]>::deserialize(deserializer)?),
+        };
+        extension.ok_or_else(|| D::Error::custom("an extension is too long"))
     }
 }
 
