@@ -26,6 +26,8 @@ use axum::{Extension, Json, Router};
 use cairn_cluster::Sender;
 use cairn_s3::{Clients, Connection, Handler, Limits, Listener};
 use hyper::body::Incoming;
+use serde::Deserialize;
+use serde_json::Value;
 use tower::ServiceExt;
 
 use self::api::{
@@ -153,7 +155,20 @@ async fn safe_to_stop(
     maintenance::judge_stop(&daemon, &nodes).await.map(Json)
 }
 
-async fn command(State(daemon): Shared, Json(command): Json<Command>) -> Answer<Json<Done>> {
+/// A field that is left out means the widest thing, such as every disk, so a misnamed one is refused.
+/// Serde cannot do that beside flattened fields.
+fn parse_command(given: &Value) -> anyhow::Result<Command> {
+    let command = Command::deserialize(given)?;
+    let known = serde_json::to_value(&command)?;
+    for (name, _) in given.as_object().into_iter().flatten() {
+        anyhow::ensure!(known.get(name).is_some(), "the command has no field {name:?}");
+    }
+    Ok(command)
+}
+
+async fn command(State(daemon): Shared, Json(given): Json<Value>) -> Answer<Json<Done>> {
+    let malformed = |error| (StatusCode::UNPROCESSABLE_ENTITY, format!("{error}\n"));
+    let command = parse_command(&given).map_err(malformed)?;
     daemon.host().map_err(unavailable)?;
     tracing::info!(?command, "an operator gave a command");
     // In a task of its own, so that a client that hangs up does not leave it half done.

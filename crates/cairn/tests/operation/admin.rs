@@ -155,3 +155,17 @@ fn an_operator_creates_a_grouped_bucket_and_sees_its_depth() {
         assert!(cluster.admin(&["create-bucket", name]).unwrap_err().contains(reason));
     }
 }
+
+#[test]
+fn a_command_with_a_misnamed_field_is_refused_and_does_nothing() {
+    let cluster = Cluster::dev(&["--disks", "1"]);
+    let request =
+        crate::harness::agent().post(format!("{}/v1/commands", cluster.manifest.nodes[0].admin));
+    let request =
+        request.header("authorization", format!("Bearer {}", cluster.manifest.admin_token));
+    let command =
+        serde_json::json!({"command": "create-key", "name": "visitor", "expires-in": "1d"});
+    let complaint = crate::harness::body(request.send_json(command)).unwrap_err();
+    assert!(complaint.contains("has no field"), "{complaint}");
+    assert!(!cluster.admin(&["keys"]).unwrap().contains("visitor"));
+}

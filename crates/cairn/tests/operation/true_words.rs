@@ -5,7 +5,7 @@ use std::time::Duration;
 use cairn::{AdminClient, DiskState, WHOLE_PATH};
 use cairn_disk::{Control, Faults};
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, EtcdCluster, agent, body, eventually};
 
 #[test]
 fn a_node_that_reads_as_drained_can_be_forgotten_at_once() {
@@ -56,4 +56,21 @@ fn a_drive_that_dies_in_an_idle_cluster_counts_as_no_copy_until_it_works_again()
     Control::default().apply_to(disk).unwrap();
     cluster.wait_until_whole();
     eventually("it to be safe", || cluster.admin(&["safe-to-stop", "n2"]));
+}
+
+#[test]
+fn no_node_is_safe_to_stop_while_the_registry_takes_no_reports() {
+    let etcd = EtcdCluster::start();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
+    // As etcd does itself when it reaches its quota.
+    let alarm = r#"{"action": "ACTIVATE", "memberID": 1, "alarm": "NOSPACE"}"#;
+    body(agent().post(format!("{}/v3/maintenance/alarm", etcd.endpoints()[0])).send(alarm))
+        .unwrap();
+    cluster.wait_for_complaint(0, WHOLE_PATH, "takes no reports from 3 nodes");
+    let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[0]);
+    let verdict = eventually("a verdict", || {
+        client.text_with_token("/v1/safe-to-stop?node=n2").map_err(|it| it.to_string())
+    });
+    assert!(verdict.contains(r#""safe":false"#), "{verdict}");
 }

@@ -45,6 +45,17 @@ impl Host {
         if map.doubted().next().is_some() || map.unheard().next().is_some() {
             risks.push("a recovery is under way; finish what `cairn admin status` asks for".into());
         }
+        let staying = |node| {
+            let report = report_of(node).ok().filter(|_| !nodes.contains(&node))?;
+            Some((&map.node(node)?.name, report))
+        };
+        for (name, report) in map.node_ids().filter_map(staying) {
+            risks.extend(report.unreported.iter().map(|why| {
+                format!("writes need the registry while a node is away, and it fails {name}: {why}")
+            }));
+            let peers = report.severed.iter().filter_map(|&peer| staying(peer));
+            risks.extend(peers.map(|(peer, _)| format!("{name} cannot reach {peer}")));
+        }
         for (disk, count) in map.stop_blockers(nodes, |disk| fault(disk).is_none()) {
             let place = place(&map, disk);
             risks.push(match nodes.contains(&map.seated(disk).node) {
