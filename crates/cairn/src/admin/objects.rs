@@ -97,7 +97,7 @@ pub(super) fn refused(error: Error) -> (StatusCode, String) {
         | Error::NoSuchKey
         | Error::NoSuchVersion
         | Error::DeleteMarker { .. } => StatusCode::NOT_FOUND,
-        Error::KeyTooLong | Error::InvalidVersionId => StatusCode::BAD_REQUEST,
+        Error::KeyTooLong | Error::InvalidVersionId | Error::LostMarker => StatusCode::BAD_REQUEST,
         Error::ConditionFailed { .. } => {
             return (
                 StatusCode::PRECONDITION_FAILED,
