@@ -1,5 +1,5 @@
-//! The admin endpoint. Health, metrics and the console's own files are open to all;
-//! everything else needs the token.
+//! The admin endpoint. Health, metrics and the console's own files are open to all, and name no
+//! bucket or object. Everything else needs the token.
 
 mod access;
 pub mod api;
@@ -8,6 +8,7 @@ mod console;
 mod maintenance;
 mod objects;
 mod plots;
+pub mod put_back;
 mod service;
 mod status;
 mod tickets;
@@ -17,19 +18,21 @@ mod usage;
 use std::sync::Arc;
 
 use axum::extract::{Query, Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::from_fn_with_state;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use cairn_cluster::Sender;
 use cairn_s3::{Clients, Connection, Handler, Limits, Listener};
 use hyper::body::Incoming;
+use serde::Deserialize;
+use serde_json::Value;
 use tower::ServiceExt;
 
 use self::api::{
-    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes, ObjectName,
-    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes,
+    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VersionName,
 };
 use crate::daemon::{CONTENT_TYPE, Daemon, Metrics};
 use crate::system;
@@ -68,16 +71,14 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .route(LOCATE_PATH, get(locate))
         .route(SAFE_TO_STOP_PATH, get(safe_to_stop))
         .merge(plots::routes())
+        .merge(put_back::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
-        .layer(from_fn_with_state(guard, token::check));
+        .layer(from_fn_with_state(guard.clone(), token::check));
     let all = Router::new()
         .route(READY_PATH, get(ready))
         .route(WHOLE_PATH, get(whole))
-        .route(
-            "/metrics",
-            get(async move || ([(header::CONTENT_TYPE, CONTENT_TYPE)], metrics.render())),
-        )
+        .route("/metrics", get(scrape).with_state((guard, metrics)))
         .merge(console::routes())
         .merge(objects::download_route(tickets))
         .merge(guarded)
@@ -106,12 +107,24 @@ fn unavailable(error: anyhow::Error) -> (StatusCode, String) {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"))
 }
 
+/// A wrong token gets the open page, so that a change of the token blinds no monitor.
+async fn scrape(
+    State((guard, metrics)): State<(Arc<token::Guard>, Metrics)>,
+    Extension(connection): Extension<Arc<Connection>>,
+    headers: HeaderMap,
+) -> impl IntoResponse {
+    let has_token =
+        headers.contains_key(header::AUTHORIZATION) && guard.admits(&headers, &connection).await;
+    let page = if has_token { metrics.render_with_private() } else { metrics.render() };
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
+}
+
 async fn ready(State(daemon): Shared) -> Answer<&'static str> {
     daemon.readiness().map(|()| "ready\n").map_err(unavailable)
 }
 
 async fn whole(State(daemon): Shared) -> Answer<&'static str> {
-    let troubles = daemon.diagnose().await.map_err(unavailable)?.troubles;
+    let troubles = daemon.diagnose().await.map_err(unavailable)?.public_troubles();
     if troubles.is_empty() {
         Ok("whole\n")
     } else {
@@ -131,8 +144,8 @@ async fn usage(State(daemon): Shared) -> Answer<Json<UsageReport>> {
     usage::report(&daemon).await.map(Json).map_err(unavailable)
 }
 
-async fn locate(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<Json<Location>> {
-    status::locate(&daemon, &name.bucket, &name.key).await.map(Json).map_err(unavailable)
+async fn locate(State(daemon): Shared, Query(name): Query<VersionName>) -> Answer<Json<Location>> {
+    status::locate(&daemon, &name).await.map(Json).map_err(unavailable)
 }
 
 async fn safe_to_stop(
@@ -142,7 +155,20 @@ async fn safe_to_stop(
     maintenance::judge_stop(&daemon, &nodes).await.map(Json)
 }
 
-async fn command(State(daemon): Shared, Json(command): Json<Command>) -> Answer<Json<Done>> {
+/// A field that is left out means the widest thing, such as every disk, so a misnamed one is refused.
+/// Serde cannot do that beside flattened fields.
+fn parse_command(given: &Value) -> anyhow::Result<Command> {
+    let command = Command::deserialize(given)?;
+    let known = serde_json::to_value(&command)?;
+    for (name, _) in given.as_object().into_iter().flatten() {
+        anyhow::ensure!(known.get(name).is_some(), "the command has no field {name:?}");
+    }
+    Ok(command)
+}
+
+async fn command(State(daemon): Shared, Json(given): Json<Value>) -> Answer<Json<Done>> {
+    let malformed = |error| (StatusCode::UNPROCESSABLE_ENTITY, format!("{error}\n"));
+    let command = parse_command(&given).map_err(malformed)?;
     daemon.host().map_err(unavailable)?;
     tracing::info!(?command, "an operator gave a command");
     // In a task of its own, so that a client that hangs up does not leave it half done.
