@@ -151,6 +151,23 @@ class Versions(VersionedTest):
         self.delete("old", VersionId=last)
         self.assert_holds("old", b"1")
 
+    def test_while_suspended_a_copy_of_the_null_version_onto_its_key_is_answered_about_that_version(self):
+        self.set_status("Suspended")
+        self.delete("marker")
+        for key in "covered", "current":
+            self.put(key, b"null")
+        self.set_status("Enabled")
+        self.delete("old")
+        for key in "covered", "no-null":
+            self.add(key, b"newer")
+        self.set_status("Suspended")
+        refusals = dict.fromkeys(["old", "covered", "marker"], "InvalidRequest") | dict.fromkeys(["no-null", "none"], "NoSuchVersion")
+        for key, code in refusals.items():
+            self.assert_fails(code, self.copy, key, key, "null", MetadataDirective="REPLACE")
+        self.assert_holds("covered", b"newer")
+        self.copy("current", "current", "null", MetadataDirective="REPLACE", Metadata={"new": "yes"})
+        self.assert_has(self.second.head_object(**self.at("current")), {"Metadata": {"new": "yes"}, "VersionId": "null"})
+
     def test_a_copy_reads_any_version_and_always_adds_one(self):
         first, second = self.add("old", b"1", b"2")
         self.assertEqual(self.copy("copy", "old")["CopySourceVersionId"], second)
