@@ -45,6 +45,11 @@ impl Block {
         })
     }
 
+    /// A copy that does not keep alive the buffer of which this may be a slice.
+    pub fn detached(&self) -> Self {
+        Self { bytes: Bytes::copy_from_slice(&self.bytes), checksum: self.checksum }
+    }
+
     /// The contents.
     pub fn bytes(&self) -> &Bytes {
         &self.bytes

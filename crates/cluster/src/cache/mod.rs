@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use bytes::Bytes;
-use cairn_store::{BLOCK_BYTES, Block, Stat, Version};
+use cairn_store::{Block, Stat, Version};
 use parking_lot::RwLock;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -123,7 +123,7 @@ impl Cache {
         let (slot, shard) = self.slot(key, range.start);
         let mut shard = shard.write();
         shard.count_miss(slot);
-        Self::keep(&mut shard, (slot, Role::Home), key, stat, metadata, window, compact);
+        Self::keep(&mut shard, (slot, Role::Home), key, stat, metadata, window);
     }
 
     /// Memory for holding on to a body that is being streamed, unless it is too long to be offered.
@@ -139,8 +139,6 @@ impl Cache {
     /// Keeps a whole body that has just been put, or read from another node's disk, if it is worth
     /// the room. This counts as no use.
     pub fn offer(&self, key: &[u8], stat: Stat, metadata: &Bytes, body: &[Block], role: Role) {
-        // A body of one block came in a buffer of its own size.
-        let retain = if body.len() == 1 { <[Block]>::to_vec } else { compact };
         let mut rest = Window { offset: 0, blocks: body.to_vec() };
         while !rest.blocks.is_empty() {
             let mut window = rest;
@@ -150,10 +148,12 @@ impl Cache {
             }
             let (slot, shard) = self.slot(key, window.offset);
             let metadata = (window.offset == 0).then_some(metadata);
-            Self::keep(&mut shard.write(), (slot, role), key, stat, metadata, &window, retain);
+            Self::keep(&mut shard.write(), (slot, role), key, stat, metadata, &window);
         }
     }
 
+    /// An entry has copies of its own, so that it takes what it is charged. What it is given may be
+    /// slices of a far longer buffer: a read from a disk or from flash, or a message.
     fn keep(
         shard: &mut Shard,
         (slot, role): (u64, Role),
@@ -161,16 +161,16 @@ impl Cache {
         stat: Stat,
         metadata: Option<&Bytes>,
         window: &Window,
-        retain: fn(&[Block]) -> Vec<Block>,
     ) {
         let labels = key.len() + metadata.map_or(0, Bytes::len);
         let bytes = ENTRY_BYTES + labels as u64 + length(&window.blocks);
         if shard.admit(slot, bytes, role) {
+            let blocks = window.blocks.iter().map(Block::detached).collect();
             let entry = Entry {
                 key: key.into(),
                 stat,
                 metadata: metadata.map(|metadata| Bytes::copy_from_slice(metadata)),
-                window: Window { offset: window.offset, blocks: retain(&window.blocks) },
+                window: Window { offset: window.offset, blocks },
                 hits: AtomicU32::new(0),
                 bytes,
                 role,
@@ -200,17 +200,5 @@ impl Cache {
     fn slot(&self, key: &[u8], offset: u64) -> (u64, &RwLock<Shard>) {
         let slot = xxh3_64_with_seed(key, offset / self.window_bytes + 1);
         (slot, &self.shards[(slot >> 56) as usize % self.shards.len()])
-    }
-}
-
-/// A lone short block is a slice of a padded disk buffer that may be several times its size, and
-/// would keep all of that alive.
-fn compact(blocks: &[Block]) -> Vec<Block> {
-    match blocks {
-        [block] if block.bytes().len() < BLOCK_BYTES => {
-            let copy = Block::verified(Bytes::copy_from_slice(block.bytes()), block.checksum());
-            vec![copy.expect("a block in memory no longer matches its checksum")]
-        }
-        _ => blocks.to_vec(),
     }
 }

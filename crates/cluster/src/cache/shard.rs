@@ -193,6 +193,20 @@ mod tests {
         assert!(read_thumbnails(&cache, "old") >= 195);
     }
 
+    #[test]
+    fn an_entry_does_not_keep_alive_the_buffer_that_its_blocks_were_read_into() {
+        let stat = Stat { version: Version::default(), object: None };
+        for kib in [4, 64, 100, 128] {
+            let cache = Cache::new(8192 * KIB, 1024 * KIB);
+            let buffer = bytes::Bytes::from(vec![7; 1 << 20]);
+            let blocks = Vec::from_iter(Block::split(buffer.slice(..kib << 10)));
+            cache.offer(b"put", stat, &Default::default(), &blocks, Role::Home);
+            cache.insert(b"read", &(0..4 * KIB), stat, None, &Window { offset: 0, blocks });
+            assert!(cache.get(b"put", 0).is_some() && cache.get(b"read", 0).is_some());
+            assert!(buffer.is_unique(), "{kib} KiB are charged for, and 1 MiB is kept");
+        }
+    }
+
     /// Offers `count` objects, and gives their names.
     fn put(cache: &Cache, album: &str, count: usize, bytes: u64, role: Role) -> Vec<String> {
         let stat = Stat { version: Version::default(), object: None };
