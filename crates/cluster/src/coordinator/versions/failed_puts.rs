@@ -95,11 +95,16 @@ impl Coordinator {
             is_found |= id != key::version_id(register) && tally.reports().flatten().any(is_later);
             if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        let mut seats = Vec::from_iter(route.seats().filter(|&seat| route.disks[seat].votes));
+        let has_voters = route.is_read_quorum(|_| true);
+        let is_asked = |&seat: &Seat| route.disks[seat].votes || !has_voters;
+        let mut seats = Vec::from_iter(route.seats().filter(is_asked));
         for range in [null.clone()..key::successor(&null), key::versions_of(&null)] {
             seats = self.compare(&route, seats, range, &mut look).await;
         }
-        let is_sure = is_found || route.is_read_quorum(|seat| seats.contains(&seat));
+        let heard = Vec::from_iter(seats.iter().map(|&seat| route.disks[seat].disk));
+        let is_sure = is_found
+            || route.is_read_quorum(|seat| seats.contains(&seat))
+            || (!has_voters && self.node.peek_map().have_every_write(route.partition, &heard));
         is_sure.then_some(is_found).ok_or(Refusal::Unreachable)
     }
 

@@ -235,8 +235,8 @@ impl HandOver<'_> {
             || !map.have_every_write(id, &lacking)
     }
 
-    /// Whether one of `seats` knows `ours` for a completion that did not happen, or they are two voters
-    /// and a claim on another version has passed it over. In a doubt it is wanted all the same.
+    /// Whether one of `seats` knows `ours` for a completion that did not happen, or they show that
+    /// a claim on another version has passed it over. In a doubt it is wanted all the same.
     pub(super) async fn is_vetoed(
         &self,
         route: &Route,
@@ -259,7 +259,9 @@ impl HandOver<'_> {
         Ok(is_passed_over)
     }
 
-    /// Whether `seats` are two voters, and a claim on another version of its name has come after `ours`.
+    /// Whether `seats` would have `ours` unless it failed, and a claim on another version of its name
+    /// has come after it. That takes two voters. Where there are none, the marks must show it, since
+    /// the members may get their votes back only after this hand-over.
     pub(super) async fn is_passed_over(
         &self,
         route: &Route,
@@ -267,10 +269,18 @@ impl HandOver<'_> {
         key: &Key,
         ours: Stat,
     ) -> Result<bool, Refusal> {
+        let would_have_it = if route.is_read_quorum(|_| true) {
+            route.is_read_quorum(|it| seats.contains(&it))
+        } else {
+            let disks = Vec::from_iter(seats.iter().map(|&it| route.disks[it].disk));
+            let have_all = self.host.node.peek_map().have_every_write(route.partition, &disks);
+            have_all
+                && route.versioning.has_versions()
+                && !self.may_have_been_given_up(route, key, ours, None).await
+        };
         // Below the floor, only what an operator may have given up gets this far.
-        let can_tell = route.is_read_quorum(|it| seats.contains(&it))
-            && !is_below(ours.version, route.floor)
-            && route.doubt.is_none();
+        let can_tell =
+            would_have_it && !is_below(ours.version, route.floor) && route.doubt.is_none();
         Ok(can_tell && self.host.coordinator().is_passed_over(key, ours).await?)
     }
 
