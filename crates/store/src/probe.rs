@@ -16,8 +16,8 @@ pub const ATTEMPTS: u8 = 3;
 /// With more than this many unreadable sectors, the fault is the disk's and not the sectors'.
 const MOST_BAD_SECTORS: usize = 64;
 
-/// A disk that has not given the same bytes [`ATTEMPTS`] times running by now is not believed.
-const MOST_READINGS: u8 = 32;
+/// A disk that has not settled on one answer after so many reads is not believed.
+pub const MOST_READINGS: u8 = 32;
 
 pub struct Probe<'a> {
     device: &'a dyn Device,

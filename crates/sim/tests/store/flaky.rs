@@ -1,6 +1,7 @@
 //! Reads that go wrong for a while, on a disk whose bytes are intact. Nothing may be lost by it.
 
-use cairn_disk::Faults;
+use bytes::Bytes;
+use cairn_disk::{Faults, Priority};
 use cairn_sim::store::Crash;
 use cairn_store::*;
 
@@ -72,4 +73,101 @@ fn gc_does_not_replace_an_object_with_zeros_in_a_spell_of_failed_reads() {
         disk.restart(Crash::Power).unwrap();
         assert!(disk.get("k") == Ok(Some(body(0, 900))), "after {during} errors");
     }
+}
+
+/// A disk whose next victim has one live object, of six blocks.
+fn with_an_object_to_move() -> (Fixture, Bytes) {
+    let (disk, bytes) = (Fixture::new(32), body(0, 3_000));
+    disk.put("k", 1, &bytes).unwrap();
+    disk.put("garbage", 1, &body(1, 40_000)).unwrap();
+    disk.delete("garbage", 2).unwrap();
+    disk.wait(disk.store.checkpoint()).unwrap();
+    disk.tick();
+    (disk, bytes)
+}
+
+fn misread_the_next_victim(disk: &Fixture) {
+    disk.store.reclaim();
+    while !disk.store.stats().moving {
+        assert!(disk.rig.step(), "there is no victim");
+    }
+    disk.rig.disk().set_faults(MISREAD);
+}
+
+fn place(disk: &Fixture) -> u64 {
+    disk.stat("k").unwrap().unwrap().object.unwrap().position
+}
+
+#[test]
+fn gc_does_not_take_a_wrong_read_for_the_chunk_and_goes_on_once_the_spell_is_over() {
+    for during in (1..40).chain([1_000]) {
+        let (mut disk, bytes) = with_an_object_to_move();
+        let before = place(&disk);
+        misread_the_next_victim(&disk);
+        while disk.rig.disk().counters().flips < during && disk.store.stats().moving {
+            if !disk.rig.step() {
+                disk.store.tick();
+            }
+        }
+        disk.rig.disk().set_faults(HEALTHY);
+        disk.tick();
+        disk.tick();
+        assert!(disk.rig.disk().counters().flips > 0);
+        disk.restart(Crash::Power).unwrap();
+        assert!(disk.get("k") == Ok(Some(bytes)), "after {during} wrong reads");
+        assert_ne!(place(&disk), before, "after {during} wrong reads");
+    }
+}
+
+/// A tick passes, during which the 100 bytes at `offset` differ in each read.
+fn tick_with_a_weak_sector(disk: &Fixture, offset: u64) {
+    disk.store.tick();
+    for weak in (offset..offset + 100).cycle() {
+        disk.flip(weak);
+        if !disk.rig.step() {
+            return;
+        }
+    }
+}
+
+#[test]
+fn gc_has_a_chunk_repaired_whose_reads_never_agree_and_then_needs_it_no_more() {
+    let (disk, bytes) = with_an_object_to_move();
+    disk.store.reclaim();
+    tick_with_a_weak_sector(&disk, disk.find(&bytes[..20])[0]);
+    assert!(disk.store.stats().moving && disk.stat("k").unwrap().unwrap().is_damaged());
+    disk.put("k", 1, &bytes).unwrap();
+    disk.tick();
+    assert!(!disk.store.stats().moving);
+    assert_eq!(disk.store.stats().moved_bytes, 0);
+}
+
+#[test]
+fn a_store_stops_rather_than_wait_for_ever_for_reads_to_agree() {
+    let (mut disk, bytes) = with_an_object_to_move();
+    let (before, weak) = (place(&disk), disk.find(&bytes[..20])[0]);
+    disk.store.reclaim();
+    (0..1_000).for_each(|_| tick_with_a_weak_sector(&disk, weak));
+    assert!(matches!(disk.stat("k"), Err(Error::Failed(_))));
+    disk.restart(Crash::Power).unwrap();
+    assert_eq!(place(&disk), before);
+}
+
+#[test]
+fn gc_moves_the_blocks_beside_an_unreadable_sector() {
+    let (disk, bytes) = with_an_object_to_move();
+    let readable_blocks = || {
+        let reader = disk.wait(disk.store.open(key("k"))).unwrap().unwrap();
+        let span = |at| Span { range: at..at + 1, metadata: false, priority: Priority::Bulk };
+        let read = |at| disk.wait(reader.read(span(at))).ok().map(|it| it.blocks);
+        Vec::from_iter((0..3_000).step_by(512).filter_map(read))
+    };
+    let start = disk.find(&bytes[..20])[0];
+    disk.rig.disk().spoil_sector(start);
+    let (before, readable) = (place(&disk), readable_blocks());
+    assert_eq!(readable.len(), 5);
+    disk.store.reclaim();
+    disk.tick();
+    assert_ne!(place(&disk), before);
+    assert_eq!(readable_blocks(), readable);
 }

@@ -1,26 +1,25 @@
 //! Reading the live chunks of chosen extents in disk order, and verifying them. Garbage collection
 //! and scrub both do this, and differ in what they do next.
 //!
-//! A chunk that cannot be read is moved as zeros, and its extent reset. So after each failed read
+//! A block that cannot be read is moved as zeros, and its extent reset. So after each failed read
 //! comes a *control read* elsewhere. If those fail too, the fault is not the chunk's, and the store
 //! stops rather than destroy everything that it scans.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use cairn_disk::Priority;
 
 use super::reverse_index::ReverseIndex;
+use super::scanned::Scanned;
 use super::walks::Job;
 use super::{Reading, Store};
+use crate::Edge;
 use crate::chunk::{Chunk, Sectors};
 use crate::entry::Entry;
 use crate::extent::Role;
 use crate::place::{ExtentId, Place};
-use crate::probe::ATTEMPTS;
+use crate::probe::{ATTEMPTS, MOST_READINGS};
 use crate::tuning::{REVERSE_INDEX_SHARE, reverse_index_entries};
-use crate::{Edge, Geometry};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -28,29 +27,18 @@ pub enum Purpose {
     Scrub,
 }
 
-/// A chunk, and the best that could be read of it.
-pub struct Scanned {
-    pub chunk: Chunk,
-    /// `None` if no read succeeded.
-    pub bytes: Option<Bytes>,
-    pub intact: bool,
-    /// Reads of this chunk alone.
-    attempts: u8,
+/// What a scan wants to have read.
+#[derive(Clone, Copy)]
+enum Target {
+    Stretch,
+    /// A doubtful block of this chunk of the stretch.
+    Block(usize),
 }
 
-impl Scanned {
-    fn take_from(&mut self, sectors: &Sectors, geometry: &Geometry) {
-        self.bytes = sectors.slice(self.chunk.place, self.chunk.footprint(geometry));
-        self.intact = self.chunk.slots(geometry).all(|slot| slot.verify(sectors).is_some());
-    }
-}
-
-/// What a scan is reading.
-enum InFlight {
-    /// These chunks of the stretch.
-    Chunks(Range<usize>),
-    /// This copy of the superblock.
-    Control(usize),
+struct InFlight {
+    target: Target,
+    /// The read of that has failed, and this copy of the superblock is being read.
+    control: Option<usize>,
 }
 
 #[derive(Default)]
@@ -181,10 +169,9 @@ impl Store {
         chunks.truncate(chunks.iter().take_while(|chunk| chunk.end(&geometry) <= limit).count());
 
         scanner.at = chunks.last().map(|last| last.place.plus(1));
-        let unread = |chunk| Scanned { chunk, bytes: None, intact: false, attempts: 0 };
-        scanner.stretch = chunks.into_iter().map(unread).collect();
-        let all = 0..scanner.stretch.len();
-        self.read_stretch(purpose, all);
+        let end = chunks.iter().map(|chunk| chunk.end(&geometry)).max().unwrap_or(first.place);
+        scanner.stretch = chunks.into_iter().map(Scanned::unread).collect();
+        self.read_for_scan(purpose, Target::Stretch, (first.place, end));
     }
 
     /// A hard disk is read in longer stretches, to seek less.
@@ -195,43 +182,55 @@ impl Store {
     pub(super) fn handle_scan_read(&mut self, purpose: Purpose, sectors: Option<Sectors>) {
         let geometry = self.medium.geometry;
         let scanner = self.scanner(purpose);
-        match (scanner.reading.take(), &sectors) {
-            (None, _) => return,
-            (Some(InFlight::Chunks(read)), Some(sectors)) => {
-                scanner.stretch[read]
-                    .iter_mut()
-                    .for_each(|scanned| scanned.take_from(sectors, &geometry));
+        let Some(InFlight { target, control }) = scanner.reading.take() else { return };
+        let Some(sectors) = sectors else {
+            let nth = control.map_or(0, |nth| nth + 1);
+            scanner.reading = Some(InFlight { target, control: Some(nth) });
+            return self.read_control(
+                nth,
+                self.scan_priority(purpose),
+                Reading::ExtentScan(purpose),
+            );
+        };
+        match (target, control) {
+            (Target::Stretch, _) => {
+                let read = control.is_none().then_some(&sectors);
+                scanner.stretch.iter_mut().for_each(|it| it.take_stretch(read, &geometry));
             }
-            (Some(InFlight::Chunks(_)), None) => return self.control_scan(purpose, 0),
-            (Some(InFlight::Control(nth)), None) => return self.control_scan(purpose, nth + 1),
-            (Some(InFlight::Control(_)), Some(_)) => {}
+            (Target::Block(nth), None) => scanner.stretch[nth].take_block(&sectors, &geometry),
+            (Target::Block(nth), Some(control)) => scanner.stretch[nth].take_failure(control),
         }
-        // A fault that passes must not cost a chunk, and one bad sector must not cost its
-        // neighbours.
-        let doubtful = scanner
-            .stretch
-            .iter()
-            .position(|scanned| !scanned.intact && scanned.attempts < ATTEMPTS);
-        if let Some(nth) = doubtful {
-            scanner.stretch[nth].attempts += 1;
+        // A fault that passes must not cost a block, and one bad sector must not cost its neighbours.
+        let mut doubtful = scanner.stretch.iter().enumerate().filter(|(_, it)| it.is_doubtful());
+        let next = match purpose {
+            // It cannot get past a chunk that stays doubtful.
+            Purpose::Gc => {
+                doubtful.next().and_then(|(nth, it)| Some((nth, it.to_reread(MOST_READINGS)?)))
+            }
+            Purpose::Scrub => doubtful.find_map(|(nth, it)| Some((nth, it.to_reread(ATTEMPTS)?))),
+        };
+        if let Some((nth, slot)) = next {
             self.stats.rereads += 1;
-            self.read_stretch(purpose, nth..nth + 1);
+            self.read_for_scan(purpose, Target::Block(nth), (slot.place, slot.end()));
         }
     }
 
-    fn control_scan(&mut self, purpose: Purpose, nth: usize) {
-        self.scanner(purpose).reading = Some(InFlight::Control(nth));
-        self.read_control(nth, self.scan_priority(purpose), Reading::ExtentScan(purpose));
+    /// Has the owners of `chunks`, which a scan could not verify, repaired.
+    pub(super) fn report_scanned(&mut self, purpose: Purpose, chunks: impl Iterator<Item = Chunk>) {
+        let Some(reverse_index) = &self.scanner(purpose).reverse_index else { return };
+        let mut damaged = BTreeMap::new();
+        for chunk in chunks {
+            for (key, entry) in reverse_index.owners_of(chunk) {
+                damaged.insert(key.clone(), (entry.version, chunk.nonce));
+            }
+        }
+        for (key, (version, nonce)) in damaged {
+            self.record_damage(key, version, nonce, None);
+        }
     }
 
-    fn read_stretch(&mut self, purpose: Purpose, which: Range<usize>) {
-        let geometry = self.medium.geometry;
-        let scanner = self.scanner(purpose);
-        let chunks = scanner.stretch[which.clone()].iter().map(|scanned| scanned.chunk);
-        let start = scanner.stretch[which.start].chunk.place;
-        let end = chunks.map(|chunk| chunk.end(&geometry)).max().unwrap_or(start);
-        scanner.reading = Some(InFlight::Chunks(which));
-
+    fn read_for_scan(&mut self, purpose: Purpose, target: Target, (start, end): (Place, Place)) {
+        self.scanner(purpose).reading = Some(InFlight { target, control: None });
         // Chunks that are still in the log may be on their way to the disk.
         let extent = &self.medium.extents[start.extent];
         let after =

@@ -12,9 +12,9 @@
 
 use std::collections::VecDeque;
 
-use cairn_disk::{Activity, Buffer};
+use cairn_disk::{Activity, Buffer, IoError};
 
-use super::extent_scan::{ExtentScanner, Purpose, Scanned};
+use super::extent_scan::{ExtentScanner, Purpose};
 use super::space::Need;
 use super::{Output, Store};
 use crate::chunk::Chunk;
@@ -25,6 +25,9 @@ use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
 use crate::tuning::MOVES_IN_FLIGHT;
 use crate::{Edge, Event, Key};
+
+/// After so many ticks in a row at one chunk whose reads disagree, the store stops.
+const MOST_TICKS_IN_DOUBT: u32 = 600;
 
 /// Chunks that were copied together, and whose owners do not know yet.
 struct Move {
@@ -52,6 +55,9 @@ pub struct Gc {
     head: Option<Place>,
     /// The same, as far as the log knows.
     pub logged_head: Option<Place>,
+    /// The reads of a chunk have disagreed, and nothing more is read until the next tick.
+    awaits_tick: bool,
+    ticks_in_doubt: u32,
 }
 
 impl Gc {
@@ -60,7 +66,12 @@ impl Gc {
     }
 
     pub fn is_reading(&self) -> bool {
-        self.scanner.is_busy()
+        self.scanner.is_busy() || self.awaits_tick
+    }
+
+    /// A tick has passed, and with it perhaps a spell of wrong reads.
+    pub fn read_again(&mut self) {
+        self.awaits_tick = false;
     }
 
     pub fn is_moving(&self) -> bool {
@@ -130,9 +141,16 @@ impl Store {
 
     /// Takes one step, and returns whether there was one to take.
     fn step_gc(&mut self) -> bool {
-        if !self.gc.scanner.stretch.is_empty() {
+        if let Some(doubtful) = self.gc.scanner.stretch.iter().find(|it| it.is_doubtful()) {
+            self.put_off_stretch(doubtful.chunk);
+            true
+        } else if !self.gc.scanner.stretch.is_empty() {
+            self.gc.ticks_in_doubt = 0;
             self.copy_live_chunks()
-        } else if self.gc.moves.len() >= MOVES_IN_FLIGHT || self.should_gc_pause() {
+        } else if self.gc.awaits_tick
+            || self.gc.moves.len() >= MOVES_IN_FLIGHT
+            || self.should_gc_pause()
+        {
             false
         } else if self.gc.scanner.at.is_some() {
             self.continue_scan(Purpose::Gc);
@@ -140,6 +158,19 @@ impl Store {
         } else {
             self.choose_victim()
         }
+    }
+
+    /// Has the stretch read again after the next tick. By then the fault may have passed, or a repair
+    /// may have replaced the `doubtful` chunk. To turn to other victims meanwhile could use up the free
+    /// extents, and empty none.
+    fn put_off_stretch(&mut self, doubtful: Chunk) {
+        self.gc.scanner.at = Some(std::mem::take(&mut self.gc.scanner.stretch)[0].chunk.place);
+        self.gc.awaits_tick = true;
+        self.gc.ticks_in_doubt += 1;
+        if self.gc.ticks_in_doubt > MOST_TICKS_IN_DOUBT {
+            return self.fail(IoError("a block differs each time that it is read".into()));
+        }
+        self.report_scanned(Purpose::Gc, std::iter::once(doubtful));
     }
 
     /// Writes as much of the stretch that was read as fits in the GC output extent, or takes a
@@ -163,11 +194,11 @@ impl Store {
         let padded = geometry.round_up(bytes);
         let mut buffer = Buffer::for_writing(padded as usize);
         let mut chunks = Vec::with_capacity(fitting.len());
-        for Scanned { chunk, bytes, intact, .. } in fitting {
-            let offset = buffer.len();
+        for scanned in fitting {
+            let (chunk, intact, offset) = (scanned.chunk, scanned.is_intact(), buffer.len());
             chunks.push((chunk, Chunk { place: start.plus(offset as u32), ..chunk }, intact));
             // Even a damaged chunk moves as it is: its other blocks may be the last copy.
-            buffer.extend_from_slice(&bytes.unwrap_or_default());
+            buffer.extend_from_slice(scanned.copy());
             buffer.resize(offset + chunk.footprint(&geometry) as usize);
         }
         buffer.resize(padded as usize);

@@ -5,7 +5,7 @@
 //! rewrites the manifest and the superblocks. Every checkpoint saves its place, so a pass goes on
 //! after a restart.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use cairn_disk::Priority;
 use rand::Rng;
@@ -135,19 +135,12 @@ impl Store {
     }
 
     fn record_damage_in_stretch(&mut self) {
-        let mut damaged = BTreeMap::new();
-        for scanned in std::mem::take(&mut self.scrub.scanner.stretch) {
+        let stretch = std::mem::take(&mut self.scrub.scanner.stretch);
+        for scanned in &stretch {
             self.spend(scanned.chunk.footprint(&self.medium.geometry));
-            let reverse_index = self.scrub.scanner.reverse_index.iter().filter(|_| !scanned.intact);
-            for (key, entry) in
-                reverse_index.flat_map(|reverse_index| reverse_index.owners_of(scanned.chunk))
-            {
-                damaged.insert(key.clone(), (entry.version, scanned.chunk.nonce));
-            }
         }
-        for (key, (version, nonce)) in damaged {
-            self.record_damage(key, version, nonce, None);
-        }
+        let damaged = stretch.iter().filter(|it| !it.is_intact());
+        self.report_scanned(Purpose::Scrub, damaged.map(|it| it.chunk));
     }
 
     fn index_next_extents(&mut self) {
