@@ -4,10 +4,11 @@ use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
 
-use cairn_store::{Attributes, Extension, Stat, Version};
+use cairn_store::{Attributes, Stat, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{ObjectLock, Protection, VersionId};
+use crate::extension::ObjectExtension;
+use crate::{ObjectLock, Position, Protection, VersionId};
 
 /// The longest key that a client may use.
 pub const MAX_KEY_BYTES: usize = 1024;
@@ -90,53 +91,6 @@ pub struct ObjectInfo {
     pub version_id: VersionId,
 }
 
-/// The [`Extension`] of an object's entry. Most have none.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum ObjectExtension {
-    /// It has no body, and hides the versions beneath it.
-    DeleteMarker,
-    /// Here it is known even if the object's bytes are lost. An upload's record has its object's.
-    Locked(ObjectLock),
-}
-
-impl ObjectExtension {
-    pub(crate) fn is_marker(extension: &Extension) -> bool {
-        !extension.is_empty() && extension.get() == Some(Self::DeleteMarker)
-    }
-}
-
-impl From<ObjectExtension> for Extension {
-    fn from(extension: ObjectExtension) -> Self {
-        Self::of(&extension).expect("it has 15 bytes at most")
-    }
-}
-
-impl From<ObjectLock> for Extension {
-    fn from(lock: ObjectLock) -> Self {
-        if lock == ObjectLock::default() {
-            Self::default()
-        } else {
-            ObjectExtension::Locked(lock).into()
-        }
-    }
-}
-
-impl From<&Attributes> for ObjectLock {
-    fn from(Attributes { extension, .. }: &Attributes) -> Self {
-        match Some(extension).filter(|it| !it.is_empty()).and_then(Extension::get) {
-            Some(ObjectExtension::Locked(lock)) => lock,
-            Some(ObjectExtension::DeleteMarker) | None => Self::default(),
-        }
-    }
-}
-
-/// An object's attributes, without those that a change of its tags or of its lock replaces.
-pub fn lasting_attributes(attributes: Attributes) -> Attributes {
-    let has_lock = ObjectLock::from(&attributes) != ObjectLock::default();
-    let extension = if has_lock { Extension::default() } else { attributes.extension };
-    Attributes { tags_id: None, extension, ..attributes }
-}
-
 impl ObjectInfo {
     /// `None` for a tombstone. Only its key tells its id, so it is taken for a null version.
     pub fn of(stat: &Stat) -> Option<Self> {
@@ -150,9 +104,14 @@ impl ObjectInfo {
         (&self.attributes).into()
     }
 
+    /// Where it stands among the versions of its name.
+    pub fn position(&self) -> Position {
+        self.version_id.position(self.version, Some(&self.attributes))
+    }
+
     /// Whether it is a delete marker.
     pub fn is_marker(&self) -> bool {
-        ObjectExtension::is_marker(&self.attributes.extension)
+        ObjectExtension::of(&self.attributes.extension).is_marker
     }
 }
 

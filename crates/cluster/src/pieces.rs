@@ -14,6 +14,7 @@ use cairn_disk::Priority;
 use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::{Birth, Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version};
 
+use crate::extension::unpinned;
 use crate::key::Kind;
 use crate::message::{Answer, Question, Refusal};
 use crate::{Node, key};
@@ -171,11 +172,14 @@ pub(crate) fn is_scrap_of(scrap: Stat, value: Stat) -> bool {
 /// Whether `later` links the bytes of `earlier`, which may be a scrap. Its metadata is its own.
 ///
 /// Either it has been [given tags](is_retagged), or it is the same value written again above a
-/// partial write, which keeps every attribute.
+/// partial write, which keeps every attribute and may add a pin.
 pub(crate) fn is_heir(later: Stat, earlier: Stat) -> bool {
     let is_rewrite = later.version.step > 0
         && later.version > earlier.version
-        && later.object.zip(earlier.object).is_some_and(|(a, b)| a.attributes == b.attributes);
+        && later
+            .object
+            .zip(earlier.object)
+            .is_some_and(|(a, b)| unpinned(a.attributes) == unpinned(b.attributes));
     is_rewrite || is_retagged(later, earlier)
 }
 
@@ -204,7 +208,8 @@ mod tests {
     use cairn_store::{Attributes, ObjectStat};
 
     use super::*;
-    use crate::{ObjectExtension, ObjectLock};
+    use crate::ObjectLock;
+    use crate::extension::ObjectExtension;
 
     #[test]
     fn a_version_with_another_lock_has_the_same_bytes_and_a_marker_does_not() {
@@ -216,7 +221,7 @@ mod tests {
         let (first, held) =
             (entry(0, Default::default()), ObjectLock { retention: None, legal_hold: Some(true) });
         assert!(is_retagged(entry(1, held.into()), first));
-        assert!(!is_retagged(entry(1, ObjectExtension::DeleteMarker.into()), first));
+        assert!(!is_retagged(entry(1, ObjectExtension::marker().into()), first));
     }
 
     /// Copies with one key and version are taken to be equal, and each mends the other.

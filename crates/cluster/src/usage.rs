@@ -7,7 +7,7 @@ use cairn_map::BucketId;
 use cairn_store::{Appearance, Form};
 use serde::{Deserialize, Serialize};
 
-use crate::api::ObjectExtension;
+use crate::extension::ObjectExtension;
 use crate::key::Kind;
 
 /// Of one copy, as clients would count it.
@@ -23,7 +23,7 @@ impl Usage {
     /// What one entry of an index adds.
     pub(crate) fn of(kind: Kind, entry: Appearance) -> Self {
         let is_object = matches!(entry.form, Form::Object | Form::Damaged)
-            && !ObjectExtension::is_marker(&entry.extension);
+            && !ObjectExtension::of(&entry.extension).is_marker;
         match kind {
             Kind::Object | Kind::Version => {
                 Self { objects: is_object.into(), bytes: entry.size_bytes }

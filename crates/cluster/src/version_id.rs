@@ -3,13 +3,15 @@
 use std::fmt;
 
 use bytes::{Buf, BufMut};
-use cairn_store::{Birth, Version};
+use cairn_store::{Attributes, Birth, Version};
 use serde::{Deserialize, Serialize};
+
+use crate::extension::ObjectExtension;
 
 /// Names one version of an object.
 ///
 /// Of two with ids of their own, the higher is the newer. The null version sorts first here, but its
-/// age is that of its [write](Position::of).
+/// age is that of its [write](crate::ObjectInfo::position).
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -22,11 +24,14 @@ pub enum VersionId {
 }
 
 impl VersionId {
-    /// Where it stands, while its register holds `version`.
-    pub fn position(self, version: Version) -> Position {
+    /// Where it stands, while its register holds `version`, with these `attributes` unless that is a
+    /// tombstone.
+    pub(crate) fn position(self, version: Version, attributes: Option<&Attributes>) -> Position {
         match self {
             Self::Own(position) => position,
-            Self::Null => Position::of(version),
+            Self::Null => attributes
+                .and_then(|it| ObjectExtension::of(&it.extension).pinned_at)
+                .unwrap_or(Position::of(version)),
         }
     }
 
@@ -69,8 +74,8 @@ impl Position {
         nonce: u32::MAX,
     };
 
-    /// That of a plain write, or of any write of the null version.
-    pub fn of(Version { epoch, counter, writer, step, born: _ }: Version) -> Self {
+    /// That of a plain write, or of a new null version. For what is stored, see [`crate::key::position`].
+    pub(crate) fn of(Version { epoch, counter, writer, step, born: _ }: Version) -> Self {
         Self { epoch, counter, writer, step: step.try_into().unwrap_or(u32::MAX), nonce: 0 }
     }
 

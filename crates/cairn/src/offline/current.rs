@@ -3,7 +3,7 @@
 use anyhow::Result;
 use cairn_cluster::Position;
 use cairn_cluster::key::{self, Kind};
-use cairn_store::{Error, Handle, Key, Version};
+use cairn_store::{Error, Handle, Key, Stat};
 
 /// Only tombstones lie above a name's newest version, and seldom many.
 const PAGE_ENTRIES: usize = 16;
@@ -16,21 +16,23 @@ pub struct CurrentVersions {
 }
 
 impl CurrentVersions {
-    pub async fn includes(&mut self, store: &Handle, key: &Key, version: Version) -> Result<bool> {
+    pub async fn includes(&mut self, store: &Handle, key: &Key, stat: &Stat) -> Result<bool> {
         let rival = if Kind::Version.is_kind_of(key) {
             if std::mem::replace(&mut self.name, key::null_of(key)) == self.name {
                 return Ok(false);
             }
             match store.stat(self.name.clone()).await {
                 Err(Error::Unknown) => None,
-                null => null?.filter(|it| it.object.is_some()).map(|it| Position::of(it.version)),
+                null => {
+                    null?.filter(|it| it.object.is_some()).map(|it| key::position(&self.name, &it))
+                }
             }
         } else if Kind::Object.is_kind_of(key) {
             newest_with_an_id(store, key).await?
         } else {
             return Ok(false);
         };
-        Ok(rival < Some(key::position(key, version)))
+        Ok(rival < Some(key::position(key, stat)))
     }
 }
 
@@ -40,7 +42,7 @@ async fn newest_with_an_id(store: &Handle, null: &Key) -> Result<Option<Position
     while let Some(start) = next {
         let page = store.scan_readable(start, Some(range.end.clone()), PAGE_ENTRIES).await?;
         if let Some((key, stat)) = page.entries.iter().find(|(_, stat)| stat.object.is_some()) {
-            return Ok(Some(key::position(key, stat.version)));
+            return Ok(Some(key::position(key, stat)));
         }
         next = page.next;
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::Bucket;
-use cairn_store::{Key, Stat, Version};
+use cairn_store::{Key, Stat};
 
 use super::alone;
 use super::attempts::{Access, Attempts};
@@ -349,11 +349,16 @@ impl Finding {
         Self { key, route, holding, source: None, dating: Default::default() }
     }
 
+    /// Where its register stands among those of its name, unless that is empty.
+    pub(super) fn position(&self) -> Option<crate::Position> {
+        self.holding.as_ref().map(|it| key::position(&self.key, it))
+    }
+
     /// After two losses, only what has been written since is known to be the latest.
     pub(super) fn certain(&self, possibly_stale: bool) -> Result<Option<ObjectInfo>, Error> {
         // A conditional write of a version may stand at an earlier epoch than it was made in.
-        let epoch = |it: Version| it.epoch.min(key::position(&self.key, it).epoch);
-        let written = version(&self.holding).map_or(0, epoch);
+        let epochs = version(&self.holding).zip(self.position());
+        let written = epochs.map_or(0, |(version, position)| version.epoch.min(position.epoch));
         match self.route.doubt {
             Some(doubt) if written < doubt.0 && !possibly_stale => Err(Error::PossiblyStale),
             _ => undisputed(&self.key, &self.holding, possibly_stale),

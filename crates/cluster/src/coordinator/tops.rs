@@ -1,7 +1,8 @@
 //! Reading a name's top as if it were one register.
 //!
 //! Each member answers for the register of the name that stands highest on its disk, tombstones
-//! included. That only ever rises, as a register's version does. And a register that stands higher
+//! included. That rises as a register's version does, unless a partial write is made void.
+//! And a register that stands higher
 //! nearly always has the higher version too. So an ordinary quorum read can weigh the answers, with its
 //! hedging and read repair, and this only keeps track of which register each came from.
 
@@ -62,11 +63,13 @@ impl Tops {
     }
 
     /// Whether the versions that were reported are in the order in which their registers stand. That
-    /// of a conditional put may not be, if another put has overlapped it.
+    /// of a conditional put may not be, if another put has overlapped it. Nor is that of a pinned
+    /// null version.
     pub fn are_in_order(&self) -> bool {
-        let ranks = self.reports.iter().map(|(_, register, Stat { version, .. })| {
-            (key::position(register, *version), version)
-        });
+        let ranks = self
+            .reports
+            .iter()
+            .map(|(_, register, stat)| (key::position(register, stat), &stat.version));
         ranks.clone().all(|one| ranks.clone().all(|other| one.cmp(&other) == one.1.cmp(other.1)))
     }
 

@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use cairn_map::{Map, Versioning};
-use cairn_store::{Key, Version};
+use cairn_store::{Key, Stat};
 
 use super::{HEAD_BYTES, Kind, VERSION_TAIL_BYTES, as_kind, bucket_of};
 use crate::{Error, Position, VersionId};
@@ -38,9 +38,9 @@ pub fn null_of(register: &Key) -> Key {
     key.into()
 }
 
-/// Where `register` stands among those of its name, while it holds `version`.
-pub fn position(register: &[u8], version: Version) -> Position {
-    version_id(register).position(version)
+/// Where `register` stands among those of its name, while it holds `stat`.
+pub fn position(register: &[u8], stat: &Stat) -> Position {
+    version_id(register).position(stat.version, stat.object.as_ref().map(|it| &it.attributes))
 }
 
 /// Every request asks this, so it does not take the key apart.

@@ -45,9 +45,8 @@ impl Handler<'_> {
         // Last, as it also checks that the epoch has lasted.
         let held = self.look_up(null, sight, Handle::stat_with, |stat| stat).await?;
         let newest = newest.map(|(register, stat)| (register, Some(stat)));
-        let position = |(register, stat): &(Key, Option<Stat>)| {
-            stat.map(|it| key::position(register, it.version))
-        };
+        let position =
+            |(register, stat): &(Key, Option<Stat>)| stat.map(|it| key::position(register, &it));
         let null = (null.clone(), held);
         Ok(newest.filter(|it| position(it) > position(&null)).unwrap_or(null))
     }

@@ -59,7 +59,7 @@ impl Operations {
 /// Where the next page begins. `null` would not do: by then that version may have been deleted or
 /// replaced, and the versions that were above it would be listed again.
 fn marker_after(last: &ObjectInfo) -> VersionId {
-    VersionId::Own(last.version_id.position(last.version))
+    VersionId::Own(last.position())
 }
 
 /// The page, and the version of its `key-marker` after which it begins.

@@ -164,11 +164,7 @@ impl Proposer<'_> {
         if finding.certain(finding.route.doubt.is_none())?.is_none() {
             base = base.max(above_the_floor(&finding.route));
         }
-        match self
-            .coordinator
-            .claim_to_rewrite(&finding.key, finding.holding, next_step(base))
-            .await
-        {
+        match self.coordinator.claim_to_rewrite(&finding, next_step(base)).await {
             // The upload is then the way to get a good object, and must not wait for one.
             Err(Error::Damaged) => Ok(Claim::NOTHING),
             claim => claim,

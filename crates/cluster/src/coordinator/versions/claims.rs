@@ -7,7 +7,6 @@ use cairn_map::{Bucket, Epoch, Rule, Versioning};
 use cairn_store::{Attributes, Key, Stat, Version};
 
 use super::walk::{Next, Walk, one_name};
-use crate::api::ObjectExtension;
 use crate::coordinator::claim::{Claim, Proposer, Write};
 use crate::coordinator::commit::Resend;
 use crate::coordinator::completion::unconditional;
@@ -17,6 +16,7 @@ use crate::coordinator::get::Subject;
 use crate::coordinator::quorum_read::Finding;
 use crate::coordinator::reserve::Author;
 use crate::coordinator::tally::{Holding, version};
+use crate::extension::ObjectExtension;
 use crate::message::{Content, EntryFor};
 use crate::{
     Address, Bypass, Condition, Coordinator, Deletion, Error, ObjectInfo, Position, Sender,
@@ -37,7 +37,7 @@ pub(in crate::coordinator) struct Placement {
 
 /// The attributes, so far without a date, and the metadata of a delete marker.
 pub(in crate::coordinator) fn marker() -> (Attributes, Bytes) {
-    let extension = ObjectExtension::DeleteMarker.into();
+    let extension = ObjectExtension::marker().into();
     (Attributes { extension, ..Attributes::default() }, Bytes::new())
 }
 
@@ -51,7 +51,7 @@ impl Coordinator {
         null: &Finding,
     ) -> Result<(VersionId, Version), Error> {
         let (name, route) = (key::null_of(&current.key), &current.route);
-        let mut base = version(&current.holding).map(|it| key::position(&current.key, it));
+        let mut base = current.position();
         // A write that has failed under the last mode may turn up yet, and must stay beneath this one.
         if route.versioning.has_versions() && self.obeys(Rule::StepFromModeChange) {
             // Its search for such writes may have been before they began, and they may yet be read.

@@ -10,7 +10,6 @@ use crate::coordinator::alone;
 use crate::coordinator::get::{Subject, undisputed};
 use crate::coordinator::list::{Item, Scope, page_of};
 use crate::coordinator::quorum_read::Goal;
-use crate::coordinator::tally::version;
 use crate::key::{self, Kind};
 use crate::{
     Coordinator, Error, ListQuery, ListedVersion, Listing, ObjectInfo, Position, VersionId,
@@ -79,15 +78,10 @@ impl Coordinator {
             )?;
             let position = match id {
                 VersionId::Own(position) => position,
-                VersionId::Null => {
-                    held.holding.map_or(Position::TOP, |it| Position::of(it.version))
-                }
+                VersionId::Null => held.position().unwrap_or(Position::TOP),
             };
             walk.beneath = Some((position, held.holding));
-            latest = Some((
-                null[key::HEAD_BYTES..].to_vec(),
-                version(&current.holding).map(|it| key::position(&current.key, it)),
-            ));
+            latest = Some((null[key::HEAD_BYTES..].to_vec(), current.position()));
         }
         let mut lines = Lines::new(limit);
         let visit = |register: Key, stat| {
@@ -98,7 +92,7 @@ impl Coordinator {
         Ok(page_of(&lines.items, query.limit, |key, info| {
             latest.take_if(|(name, _)| name != key.name);
             // Not by its id, as a null version may have been replaced since it was read.
-            let position = Some(info.version_id.position(info.version));
+            let position = Some(info.position());
             let (_, top) = latest.get_or_insert_with(|| (key.name.to_vec(), position));
             Some(ListedVersion { info, is_latest: *top == position })
         }))

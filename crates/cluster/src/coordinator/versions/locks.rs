@@ -16,6 +16,7 @@ use crate::coordinator::completion::unconditional;
 use crate::coordinator::conditional::next_step;
 use crate::coordinator::get::{Subject, shown};
 use crate::coordinator::tags::propose;
+use crate::extension::ObjectExtension;
 use crate::{
     Address, Bypass, ByteRange, Coordinator, Error, LockChange, Object, ObjectInfo, ObjectLock,
     Protection, Retention, VersionId, key,
@@ -76,7 +77,7 @@ impl Coordinator {
         let register = key::register(&null, info.version_id);
         let body = self.link_if_room(&register, &info, metadata.len()).await?;
         // With the same `tags_id`, it inherits tags that an earlier release kept apart.
-        let attributes = Attributes { extension: lock.into(), ..info.attributes };
+        let attributes = ObjectExtension::change(info.attributes, |it| it.lock = lock);
         let locked = ObjectInfo { version: next_step(info.version), attributes, ..info };
         propose(proposer, locked, metadata, body).await.map_err(unconditional)
     }

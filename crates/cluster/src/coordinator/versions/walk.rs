@@ -108,7 +108,7 @@ impl<V: FnMut(Key, Stat) -> Result<Next, Error>> Walker<V> {
     /// Shows the null version that waits, if it stands above whatever is at `place`.
     fn approach(&mut self, place: &Place) -> Result<(), Error> {
         let is_due = |(null, stat): &mut (Key, Stat)| {
-            *null != place.null || Depth::Own(Reverse(Position::of(stat.version))) <= place.depth
+            *null != place.null || Depth::Own(Reverse(key::position(null, stat))) <= place.depth
         };
         self.null.take_if(is_due).map_or(Ok(()), |(null, stat)| self.show(null, stat))
     }
@@ -137,7 +137,7 @@ impl Coordinator {
             [&scope.range.start, &scope.range.end].map(|it| Place::before(it.clone()));
         let mut walker = Walker { visit, done, end, null: None };
         if let Some((position, null)) = beneath {
-            let null = null.filter(|it| Position::of(it.version) < position);
+            let null = null.filter(|it| key::position(&scope.range.start, it) < position);
             walker.null = null.map(|stat| (scope.range.start.clone(), stat));
             walker.done.depth = Depth::Own(Reverse(position));
         }

@@ -69,8 +69,7 @@ impl Cursor {
                 }
             }
         }
-        let place =
-            |(null, it): &Named| (null.clone(), Reverse(it.version_id.position(it.version)));
+        let place = |(null, it): &Named| (null.clone(), Reverse(it.position()));
         let sides = self.sides.iter_mut().filter(|it| !it.ready.is_empty());
         Ok(sides.min_by_key(|it| it.ready.front().map(place)).and_then(|it| it.ready.pop_front()))
     }

@@ -74,7 +74,7 @@ pub(super) async fn page(
                 page.skips.push((register, Skip::Rest));
                 break 'names;
             }
-            let position = key::position(&register, stat.version);
+            let position = key::position(&register, &stat);
             current = current.max(ObjectInfo::of(&stat).map(|it| (position, it.is_marker())));
             entry = others.next_below(&end).await?;
             let has_current =

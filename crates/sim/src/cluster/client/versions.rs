@@ -170,7 +170,7 @@ impl Client {
             let (entries, next) = self.page_of_versions(query.clone(), after_id).await?;
             let last = entries.last().filter(|it| Some(&it.0) == next.as_ref());
             // From its position, as through S3.
-            after_id = last.map(|(_, it)| VersionId::Own(it.version_id.position(it.version)));
+            after_id = last.map(|(_, it)| VersionId::Own(it.position()));
             entries.into_iter().for_each(|(name, it)| found.entry(name).or_default().push(it));
             let Some(next) = next else { break };
             paged.insert(next.clone());

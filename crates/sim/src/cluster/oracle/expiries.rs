@@ -51,6 +51,10 @@ struct Stored {
 /// One name's, from the oldest up.
 type Versions = BTreeMap<Position, Stored>;
 
+fn position_of(register: &Key, info: ObjectInfo) -> Position {
+    ObjectInfo { version_id: key::version_id(register), ..info }.position()
+}
+
 impl Expiries {
     /// Comes before a request that sets `rules`.
     pub fn allow(&self, rules: &[LifecycleRule]) {
@@ -113,8 +117,7 @@ impl Expiries {
         if let Some(due) = as_current.filter(|_| !info.is_marker()) {
             let may_be_its_expiry = |&&(delete, at): &&(Position, Duration)| {
                 let is_between = |it: &Stored| {
-                    key::position(&it.register, it.info.version) < delete
-                        && surely_exists(it, at, at)
+                    position_of(&it.register, it.info) < delete && surely_exists(it, at, at)
                 };
                 due <= at && !above.iter().any(is_between)
             };
@@ -154,7 +157,7 @@ impl Expiries {
     fn enter(&self, world: &World, version: &Stored, due: Duration, as_current: Option<usize>) {
         let is_by_id = as_current.is_none();
         let Stored { register, info, .. } = version;
-        let (null, position) = (key::null_of(register), key::position(register, info.version));
+        let (null, position) = (key::null_of(register), position_of(register, *info));
         if !self.entered.borrow_mut().insert((null.clone(), position, due, as_current)) {
             return;
         }
@@ -199,8 +202,7 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
         for (register, stat) in
             state.in_use().entries.iter().filter(|it| Parsed::of(it.0).is_some_and(is_version))
         {
-            let (version_id, position) =
-                (key::version_id(register), key::position(register, stat.version));
+            let (version_id, position) = (key::version_id(register), key::position(register, stat));
             let is_delete =
                 ObjectInfo::of(stat).map_or(version_id == VersionId::Null, |it| it.is_marker());
             if is_delete && position.step > 0 {

@@ -16,7 +16,7 @@ fn old_release(layout: &mut Layout) {
     layout.first_level = Level::FIRST;
 }
 
-async fn restart_as(stage: &Stage, node: NodeId, level: Level) {
+pub async fn restart_as(stage: &Stage, node: NodeId, level: Level) {
     stage.machine(node).stop().await;
     stage.machine(node).install(level);
     stage.machine(node).start();
@@ -31,7 +31,7 @@ async fn upgrade(stage: &Stage, nodes: &[NodeId]) -> Played {
     Ok(())
 }
 
-async fn raise(stage: &Stage) -> Played {
+pub async fn raise(stage: &Stage) -> Played {
     until_nothing(async || match stage.raise_level(READER).await {
         Some(Ok((_, Level::LATEST))) => None,
         other => Some(format!("the raise gives {other:?}")),

@@ -1,11 +1,13 @@
 //! A newest version that is damaged, disputed or in doubt is an error, and is never skipped.
 
 use cairn_cluster::Operation;
+use cairn_map::Level;
 use cairn_map::registry::State;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, until};
 
 use super::*;
+use crate::operation::upgrades::{raise, restart_as};
 use crate::recovery::forgotten_floors::{folders, go_back};
 
 /// Flips a bit in the version of 200 bytes that `node` took last.
@@ -64,22 +66,88 @@ fn a_failed_put_that_rots_on_its_one_disk_does_not_hide_the_version_before() {
     });
 }
 
+/// With versioning suspended, a put reaches only A and rots there.
+async fn rot_a_failed_null_version(stage: &Stage) -> Played {
+    stage.set_mode(Versioning::Suspended).await;
+    drop(stage.fail_put([B, C]).await);
+    rot_newest(stage, A);
+    stage.order(Operation::Scrub).await?;
+    sleep(ms(3000)).await;
+    stage.probe().await;
+    Ok(())
+}
+
 #[test]
 fn a_failed_null_version_that_rots_does_not_lift_the_old_one_above_later_versions() {
     needs(Rule::NullIsNotLifted, async |stage| {
-        let kept = stage.add().await;
-        stage.set_mode(Versioning::Suspended).await;
-        drop(stage.fail_put([B, C]).await);
-        rot_newest(&stage, A);
-        stage.order(Operation::Scrub).await?;
-        sleep(ms(3000)).await;
-        stage.probe().await;
-        let null = Address { name: KEY, version_id: Some(VersionId::Null) };
-        let salvaged = stage.client(READER).get_salvaged(null).await;
-        assert_eq!(salvaged.map(|it| it.map(|it| it.size_bytes)), Ok(Some(100)));
-        stage.erase(VersionId::Null).await;
-        stage.until_current(Ok(Some(kept.value))).await
+        let (null, kept) = (stage.current().await, stage.add().await);
+        rot_a_failed_null_version(&stage).await?;
+        stage.until_current(Ok(Some(kept.value))).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.by_id(VersionId::Null).await, null);
+        assert_eq!(stage.listed().await, Ok(vec![kept.id, VersionId::Null]));
+        stage.erase(kept.id).await;
+        stage.until_current(null).await
     });
+}
+
+#[test]
+fn nor_does_it_bring_back_a_deleted_key_and_a_later_put_is_current() {
+    holds_once_enabled(async |stage| {
+        stage.client(WRITER).delete(KEY).await.expect("all is well");
+        let before = stage.listed().await;
+        rot_a_failed_null_version(&stage).await?;
+        stage.until_current(Ok(None)).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.listed().await, before);
+        let later = stage.client(READER).put_if(KEY, 300, stage.unchanged().await).await;
+        stage.until_current(Ok(Some(later.expect("all is well")))).await
+    });
+}
+
+#[test]
+fn a_null_marker_keeps_its_place_between_two_versions_if_a_failed_put_rots_over_it() {
+    holds_once_enabled(async |stage| {
+        let older = stage.add().await;
+        stage.set_mode(Versioning::Suspended).await;
+        stage.client(WRITER).delete(KEY).await.expect("all is well");
+        stage.set_mode(Versioning::Enabled).await;
+        let newer = stage.add().await;
+        rot_a_failed_null_version(&stage).await?;
+        stage.until_current(Ok(Some(newer.value))).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.listed().await, Ok(vec![newer.id, VersionId::Null, older.id]));
+        stage.erase(newer.id).await;
+        assert_eq!(stage.current().await, Ok(None));
+        stage.erase(VersionId::Null).await;
+        stage.until_current(Ok(Some(older.value))).await
+    });
+}
+
+#[test]
+fn until_the_level_is_raised_the_healthy_disks_keep_a_null_version_beneath_a_rotten_failed_put() {
+    let before_the_upgrade = |layout: &mut Layout| {
+        with_versions(layout);
+        layout.first_level = Level::BUCKET_TAGS;
+    };
+    let scene = async |stage: Stage| {
+        let (null, kept) = (stage.current().await, stage.add().await);
+        rot_a_failed_null_version(&stage).await?;
+        for node in [B, C] {
+            let store = stage.machine(node).drives()[0].contents().autopsy();
+            assert!(store.read(&stage.store_key(KEY)).is_some(), "{node} has given it up");
+            assert_eq!(store.stat(&stage.store_key(KEY)).map(|it| it.version.step), Some(0));
+        }
+        for node in [A, B, C] {
+            restart_as(&stage, node, Level::LATEST).await;
+        }
+        raise(&stage).await?;
+        stage.until_current(Ok(Some(kept.value))).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.by_id(VersionId::Null).await, null);
+        Ok(())
+    };
+    holds_with(before_the_upgrade, enabled(scene));
 }
 
 #[test]

@@ -199,11 +199,12 @@ impl HandOver<'_> {
         let (map, id) = (self.map, key::partition(self.map, key)?);
         let partition = map.partition(id)?;
         let beside = match Parsed::of(key)?.kind {
-            Kind::Object => Some(Kind::Salvage),
-            Kind::Salvage => Some(Kind::Object),
-            _ => None,
+            Kind::Object | Kind::Version => Some(key::as_kind(key, Kind::Salvage)),
+            Kind::Salvage | Kind::Spare => key::owner_of_scraps(key),
+            Kind::Upload | Kind::Part | Kind::Tags | Kind::Claim => None,
+            Kind::Scrap | Kind::PartScrap => None,
         };
-        let beside = beside.map(|kind| (key::as_kind(key, kind), *stat));
+        let beside = beside.map(|key| (key, *stat));
         let asked = Vec::from_iter([entry.clone()].into_iter().chain(beside));
         let brief = |it: Option<Stat>| it.map(|it| (it.version, it.is_damaged()));
         let answers = self.look_up(&asked).await.into_iter();

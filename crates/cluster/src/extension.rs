@@ -1,0 +1,151 @@
+//! What the index keeps of an object beside the store's own attributes.
+
+use cairn_store::{Attributes, Extension};
+use serde::{Deserialize, Serialize};
+
+use crate::{ObjectLock, Position, Retention};
+
+/// The [`Extension`] of an object's entry. Most have none. It is known even if the object's bytes are lost.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) struct ObjectExtension {
+    /// A delete marker has no body and no lock, and hides the versions beneath it.
+    pub is_marker: bool,
+    /// An upload's record has its object's.
+    pub lock: ObjectLock,
+    /// Where a null version stands that has been written again above a partial write.
+    pub pinned_at: Option<Position>,
+}
+
+/// The position of a null version, which has no nonce. Its length is fixed so that a lock fits beside it.
+type Pin = [u8; Position::BYTES - size_of::<u32>()];
+
+#[derive(Serialize, Deserialize)]
+enum Encoded {
+    DeleteMarker,
+    Locked(ObjectLock),
+    /// This and the next are written only from [`cairn_map::Level::THIRD`] on.
+    PinnedMarker(Pin),
+    Pinned(Pin, ObjectLock),
+}
+
+impl ObjectExtension {
+    pub(crate) fn marker() -> Self {
+        Self { is_marker: true, ..Self::default() }
+    }
+
+    pub(crate) fn of(extension: &Extension) -> Self {
+        let encoded = Some(extension).filter(|it| !it.is_empty()).and_then(Extension::get);
+        let position = |pin: Pin| {
+            Some(Position::from_bytes(std::array::from_fn(|at| pin.get(at).map_or(0, |&it| it))))
+        };
+        match encoded {
+            None => Self::default(),
+            Some(Encoded::DeleteMarker) => Self::marker(),
+            Some(Encoded::Locked(lock)) => Self { lock, ..Self::default() },
+            Some(Encoded::PinnedMarker(pin)) => Self { pinned_at: position(pin), ..Self::marker() },
+            Some(Encoded::Pinned(pin, lock)) => {
+                Self { is_marker: false, lock, pinned_at: position(pin) }
+            }
+        }
+    }
+
+    /// `attributes`, with one part of their extension changed and the others kept.
+    pub(crate) fn change(attributes: Attributes, change: impl FnOnce(&mut Self)) -> Attributes {
+        let mut extension = Self::of(&attributes.extension);
+        change(&mut extension);
+        Attributes { extension: extension.into(), ..attributes }
+    }
+}
+
+impl From<ObjectExtension> for Extension {
+    fn from(ObjectExtension { is_marker, mut lock, pinned_at }: ObjectExtension) -> Self {
+        let pin = pinned_at.and_then(|it| it.to_bytes().first_chunk().copied());
+        let encoded = match (is_marker, pin) {
+            (false, None) if lock == ObjectLock::default() => return Self::default(),
+            (false, None) => Encoded::Locked(lock),
+            (true, None) => Encoded::DeleteMarker,
+            (true, Some(pin)) => Encoded::PinnedMarker(pin),
+            (false, Some(pin)) => {
+                if let Some(Retention { until_ms, .. }) = &mut lock.retention {
+                    *until_ms = Retention::LATEST_MS.min(*until_ms);
+                }
+                Encoded::Pinned(pin, lock)
+            }
+        };
+        Self::of(&encoded).expect("it has 40 bytes at most")
+    }
+}
+
+impl From<ObjectLock> for Extension {
+    fn from(lock: ObjectLock) -> Self {
+        ObjectExtension { lock, ..ObjectExtension::default() }.into()
+    }
+}
+
+impl From<&Attributes> for ObjectLock {
+    fn from(attributes: &Attributes) -> Self {
+        ObjectExtension::of(&attributes.extension).lock
+    }
+}
+
+/// An object's attributes, without those that may change while its bytes stay: its tags, lock and pin.
+pub fn lasting_attributes(attributes: Attributes) -> Attributes {
+    let attributes = Attributes { tags_id: None, ..unpinned(attributes) };
+    match ObjectLock::from(&attributes) == ObjectLock::default() {
+        true => attributes,
+        false => Attributes { extension: Extension::default(), ..attributes },
+    }
+}
+
+/// What `attributes` were before their value was written again above a partial write. Other kinds of
+/// key have other extensions, which stay.
+pub(crate) fn unpinned(attributes: Attributes) -> Attributes {
+    match ObjectExtension::of(&attributes.extension).pinned_at {
+        Some(_) => ObjectExtension::change(attributes, |it| it.pinned_at = None),
+        None => attributes,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_map::RetentionMode;
+
+    use super::*;
+
+    const LONGEST_LOCK: ObjectLock = ObjectLock {
+        retention: Some(Retention {
+            mode: RetentionMode::Compliance,
+            until_ms: Retention::LATEST_MS,
+        }),
+        legal_hold: Some(true),
+    };
+
+    #[test]
+    fn any_position_fits_beside_a_marker_or_the_longest_lock() {
+        let locked = ObjectExtension { lock: LONGEST_LOCK, ..Default::default() };
+        for plain in [ObjectExtension::default(), ObjectExtension::marker(), locked] {
+            let pinned = ObjectExtension {
+                pinned_at: Some(Position { nonce: 0, ..Position::TOP }),
+                ..plain
+            };
+            assert_eq!([plain, pinned].map(|it| ObjectExtension::of(&it.into())), [plain, pinned]);
+        }
+    }
+
+    #[test]
+    fn each_form_keeps_its_stored_bytes() {
+        let (lock, marker) = (LONGEST_LOCK, ObjectExtension::marker());
+        let (pinned_at, pin) = (Some(Position::from_bytes([7; 32])), [7_u8; 28]);
+        for (extension, stored) in [
+            (marker.into(), Extension::of(&0_u8)),
+            (lock.into(), Extension::of(&(1_u8, lock))),
+            (ObjectExtension { pinned_at, ..marker }.into(), Extension::of(&(2_u8, pin))),
+            (
+                ObjectExtension { is_marker: false, lock, pinned_at }.into(),
+                Extension::of(&(3_u8, pin, lock)),
+            ),
+        ] {
+            assert_eq!(Some::<Extension>(extension), stored);
+        }
+    }
+}
