@@ -32,3 +32,18 @@ That last case, and [a later check](../attacking-cold-starts-and-upgrades.md#the
 In a run that looks the same, the put was acknowledged by its holder and by the member that crashed, which then lost it unnoticed. There the value before is a wrong answer, so both runs get the error.
 
 `known_issue_a_failed_put_that_rots_hides_the_value_before_if_one_member_was_behind`
+
+### A later attempt to close it
+
+It stays open. The run that looks the same is now a scene: `an_acknowledged_put_that_rots_gives_an_error_if_one_member_was_behind_and_one_is_restored`. None of these was built.
+
+| Option | Why not |
+|---|---|
+| Believe the member that has only crashed | In that scene it serves the value before an acknowledged put, against P4. |
+| Believe it under `--never-restored` | It does nothing by default. |
+| The coordinator notes that its put failed | A get can still spread the put, so each would have to flush a note first. |
+| The holder notes that the put was committed | The note must precede the answer: a second flush in every write while a member is behind. |
+| Catch up sooner beside a peer whose large packets are lost | A wrong guess. The mark was thought to last as long as that peer's calls hang. |
+
+The episode was played 20 times on real processes, and passed each time. Nine were watched. In four, a second node was paused for 1.2 s: three showed a mark, gone at the next look 3 s later.
+In one of the other five, on a loaded machine, a healthy node was marked at the last look before the kill. So the check can still meet this, most likely on a starved machine.
