@@ -10,9 +10,18 @@ In one register a single member's answer settles this: a later conditional write
 | Wait for two voters | By reasoning, it never ends: they wait for this hand-over. |
 | **Without a quorum, go by the marks** (`have_every_write`) | Chosen. Its scene fails without it, and passes on 24 seeds. |
 | Believe any later conditional put that is placed below it | Not built. By reasoning, a conditional put that a hand-over has had born anew looks the same, and the last copy of an acknowledged put would be dropped. |
-| Hand it over as disputed | Not built. It would give an error in both runs, and is the one to try next. |
+| Hand it over as disputed | It gives an error in both runs. Built later, as told below. |
 
 ## What is left
 
 The guess was that the seed's remaining voter had no mark. It was wrong: **the seed still fails with the fix**. By its trace that voter was probably behind, and a scene in which it is behind fails in the same way.
-That scene is [a known issue](../docs/known-issues.md#a-wrong-answer-that-is-not-fixed-yet).
+That scene is [a known issue](../docs/known-issues.md).
+
+## Handing it over as disputed
+
+The reason against the third option was wrong: a hand-over changes only `born`, so a conditional put's own epoch tells when it began. But that option is unsafe all the same.
+A put that was fenced off is sent again under its old version, and can be acknowledged after the conditional one. If both members that took it then lose it, the former member has the last copy.
+
+Commit 2207047f disputes a version if there is no quorum, the marks show nothing, and a later conditional put was placed beneath it. On 24 seeds of the scene, gets then give `PossiblyStale`, the cluster becomes whole,
+and a delete by id uncovers the conditional put. It was taken out again for two reasons. If nobody deletes that version, all 24 seeds fail unless the oracle gets a new excuse, and nobody else has checked the one in that commit.
+And it leaves the same wrong answer where the later claim was a delete by id, for which that commit has a scene. To dispute after any claim would hide acknowledged versions far more often.

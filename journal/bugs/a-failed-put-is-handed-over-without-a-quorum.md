@@ -24,7 +24,6 @@ Two scans of the name at each member, for a version that they all lack while the
 
 ## What is left
 
-If the last voter is behind, the marks show nothing. A put beneath which a later conditional put was placed is then handed over as disputed, and the oracle excuses that error.
-After any other claim it is still served.
+If the last voter is behind, the marks show nothing, and the failed put is still handed over.
 
-`known_issue_a_failed_put_appears_after_its_retry_was_erased_if_the_only_voter_is_behind`
+`known_issue_a_failed_put_covers_a_conditional_one_if_the_only_voter_is_behind`

@@ -108,26 +108,6 @@ impl Coordinator {
         is_sure.then_some(is_found).ok_or(Refusal::Unreachable)
     }
 
-    /// Whether one of `seats` has a conditional put that began after `ours`, and was placed beneath it.
-    pub(crate) async fn is_stepped_beneath(
-        &self,
-        route: &Route,
-        seats: Vec<Seat>,
-        register: &Key,
-        ours: Stat,
-    ) -> Result<bool, Refusal> {
-        let (position, mut is_found) = (key::position(register, &ours), false);
-        let look = |id, tally: &Tally| {
-            is_found |= matches!(id, VersionId::Own(it) if it.step > 0 && it < position)
-                && tally.reports().flatten().any(|it| it.version.epoch > ours.version.born_in());
-            if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        };
-        let heard = self
-            .compare(route, seats.clone(), key::versions_of(&key::null_of(register)), look)
-            .await;
-        (is_found || heard == seats).then_some(is_found).ok_or(Refusal::Unreachable)
-    }
-
     /// Shows `visit` what `seats` have of each register in `range`, and gives those that kept answering.
     /// Unlike a listing it writes nothing back, and tells of what only one of them has.
     async fn compare(

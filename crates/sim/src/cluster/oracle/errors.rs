@@ -209,27 +209,11 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     let excuse = if live.is_some() { Excuse::DisputedAcrossHistories } else { Excuse::Disputed };
     let excuse = match world.registry.revisions().iter().any(is_cause) {
         true => Some(excuse),
-        false if acknowledged.is_none() && was_stepped_beneath(world, key, disputed) => {
-            Some(Excuse::DisputedFailedPut)
-        }
         false => (may_have_been_given_up(world, key, disputed)
             && acknowledged.is_none_or(|it| may_be_gone(world, key, it.version)))
         .then_some(Excuse::DisputedAfterAcceptance),
     };
     excuse.map(Excuse::invoke).is_some()
-}
-
-/// Whether a member has a conditional put that began after `version`, and was placed beneath its register.
-fn was_stepped_beneath(world: &World, register: &Key, version: Version) -> bool {
-    let versions = key::versions_of(&key::null_of(register));
-    let is_it = |(other, stat): (&Key, &Stat)| {
-        versions.contains(other)
-            && matches!(key::version_id(other), cairn_cluster::VersionId::Own(it) if it.step > 0)
-            && key::version_id(other) < key::version_id(register)
-            && stat.version.epoch > version.epoch
-    };
-    let has_it = |disk| world.drive(disk).contents().autopsy().entries.iter().any(is_it);
-    world.disks_for(&world.map(), register).into_iter().any(has_it)
 }
 
 /// Whether the acknowledged `version` is a delete, or may have been deleted or given up.

@@ -54,21 +54,15 @@ fn a_former_member_does_not_bring_a_failed_put_whose_retry_has_been_erased() {
     });
 }
 
-type Current = Result<Option<Value>, Error>;
-
 /// A returns with a failed put when only B votes: C has been rolled back, and D has crashed.
-async fn hand_over_to_one_voter(
-    stage: &Stage,
-    voter_is_behind: bool,
-    claim: impl AsyncFn(&Stage) -> Current,
-) -> Result<Current, cairn_sim::Violation> {
+async fn hand_over_to_one_voter(stage: &Stage, voter_is_behind: bool) -> Played {
     stage.add_newcomer().await?;
     let image = stage.snapshot(C);
     drop(stage.fail_put([B, C]).await);
     let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
     stage.give_up(A).await?;
     until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
-    let current = claim(stage).await;
+    let later = stage.client(READER).put_if(KEY, 300, stage.unchanged().await).await;
     let no_rounds = [B, C, D].map(|node| stage.hold_rounds(node));
     if voter_is_behind {
         let _cut = stage.cut(WRITER, [B]);
@@ -81,45 +75,18 @@ async fn hand_over_to_one_voter(
     sleep(ms(3000)).await;
     no_rounds.into_iter().for_each(|it| it.release());
     stage.probe().await;
-    Ok(current)
-}
-
-async fn put_conditionally(stage: &Stage) -> Current {
-    let put = stage.client(READER).put_if(KEY, 300, stage.unchanged().await).await;
-    Ok(Some(put.expect("all members are well")))
+    stage.until_current(Ok(Some(later.expect("all members are well")))).await
 }
 
 #[test]
 fn nor_does_it_bring_one_over_a_conditional_put_while_only_one_member_votes() {
-    needs(Rule::VetHandOversByName, async |stage| {
-        stage.until_current(hand_over_to_one_voter(&stage, false, put_conditionally).await?).await
-    });
-}
-
-#[test]
-fn a_failed_put_over_a_conditional_one_is_disputed_if_the_only_voter_is_behind() {
-    for is_erased in [false, true] {
-        holds_once_enabled(async move |stage| {
-            let current = hand_over_to_one_voter(&stage, true, put_conditionally).await?;
-            stage.until_current(Err(Error::PossiblyStale)).await?;
-            stage.until_whole().await?;
-            if is_erased {
-                let store = stage.machine(B).drives()[0].contents().autopsy();
-                let disputed = store.entries.iter().find(|(_, it)| it.version.is_disputed());
-                stage.erase(key::version_id(disputed.expect("it was handed over").0)).await;
-                stage.until_current(current).await?;
-            }
-            Ok(())
-        });
-    }
+    needs(Rule::VetHandOversByName, async |stage| hand_over_to_one_voter(&stage, false).await);
 }
 
 #[test]
 #[should_panic(expected = "is not linearizable")]
-fn known_issue_a_failed_put_appears_after_its_retry_was_erased_if_the_only_voter_is_behind() {
-    holds_once_enabled(async |stage| {
-        stage.until_current(hand_over_to_one_voter(&stage, true, retry_and_erase).await?).await
-    });
+fn known_issue_a_failed_put_covers_a_conditional_one_if_the_only_voter_is_behind() {
+    holds_once_enabled(async |stage| hand_over_to_one_voter(&stage, true).await);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Dealing with an entry that a look-up has left in question, by fenced calls within one epoch.
 
-use cairn_map::{DiskId, Epoch, Map, REPLICAS, Rule};
+use cairn_map::{DiskId, Epoch, Map, REPLICAS};
 use cairn_store::{Key, Stat};
 
 use super::calls::Copies;
@@ -133,16 +133,6 @@ impl HandOver<'_> {
             if is_given_up {
                 tracing::warn!(path = "given-up", "{}", dispute_notice(&map, key));
             }
-        } else if key::is_version(key)
-            && map.obeys(Rule::VetHandOversByName)
-            && stat.object.is_some()
-            && route.doubt.is_none()
-            && !route.is_read_quorum(|_| true)
-        {
-            // It has probably failed. But it may have been sent again since, and acknowledged.
-            let others = self.still_heard(&route, seats(live_members(&map, id)));
-            is_given_up = !self.is_passed_over(&route, &others, key, *stat).await?
-                && self.host.coordinator().is_stepped_beneath(&route, others, key, *stat).await?;
         }
         // Members that have no marks make no round, and would not copy it.
         is_given_up |= self.is_in(id)
