@@ -1,9 +1,9 @@
 //! What the index keeps of an object beside the store's own attributes.
 
-use cairn_store::{Attributes, Extension};
+use cairn_store::{Attributes, Extension, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{ObjectLock, Position, Retention};
+use crate::{ObjectLock, Position, Retention, VersionId};
 
 /// The [`Extension`] of an object's entry. Most have none. It is known even if the object's bytes are lost.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -54,6 +54,19 @@ impl ObjectExtension {
         let mut extension = Self::of(&attributes.extension);
         change(&mut extension);
         Attributes { extension: extension.into(), ..attributes }
+    }
+}
+
+impl VersionId {
+    /// Where it stands, while its register holds `version`, with these `attributes` unless that is a
+    /// tombstone.
+    pub(crate) fn position(self, version: Version, attributes: Option<&Attributes>) -> Position {
+        match self {
+            Self::Own(position) => position,
+            Self::Null => attributes
+                .and_then(|it| ObjectExtension::of(&it.extension).pinned_at)
+                .unwrap_or(Position::of(version)),
+        }
     }
 }
 

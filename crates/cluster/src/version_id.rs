@@ -3,10 +3,8 @@
 use std::fmt;
 
 use bytes::{Buf, BufMut};
-use cairn_store::{Attributes, Birth, Version};
+use cairn_store::{Birth, Version};
 use serde::{Deserialize, Serialize};
-
-use crate::extension::ObjectExtension;
 
 /// Names one version of an object.
 ///
@@ -24,17 +22,6 @@ pub enum VersionId {
 }
 
 impl VersionId {
-    /// Where it stands, while its register holds `version`, with these `attributes` unless that is a
-    /// tombstone.
-    pub(crate) fn position(self, version: Version, attributes: Option<&Attributes>) -> Position {
-        match self {
-            Self::Own(position) => position,
-            Self::Null => attributes
-                .and_then(|it| ObjectExtension::of(&it.extension).pinned_at)
-                .unwrap_or(Position::of(version)),
-        }
-    }
-
     pub(crate) fn from_text(text: &str) -> Option<Self> {
         let half = |digits| u128::from_str_radix(text.get(digits)?, 16).ok().map(u128::to_be_bytes);
         let position = half(0..32).zip(half(32..64)).and_then(|(high, low)| {
