@@ -17,12 +17,13 @@ A scan read a bad chunk four times, and kept the last answer even if all four di
 Garbage collection then reports its object for repair, and [waits](../reads-that-disagree.md).
 
 Recovery already reads until its answers agree. Scrubs and gets only mark an object. A compaction never writes a leaf that it could not verify.
-But by reading, eight wrong reads of one leaf still have the disk declared lost, after which it hands over what it can read.
+The index had a like mistake, which the new spells found in 13 of 17,466 runs on flaky disks: it threw away a leaf that had verified if a later one in the same read had not. It now keeps it.
+By reading, eight wrong reads of one leaf still have the disk declared lost, after which it hands over what it can read.
 
 ## Test
 
 The last four in `sim/tests/store/flaky.rs`. The `store` campaign's flaky disks now misread everything for a while in mid-move, and at the end, with the faults lifted, no error is excused.
-Without the fix, that fails on fixed seed 88.
+Without the fix, that fails on fixed seed 88. For the index, `a_leaf_is_not_called_lost_for_wrong_reads_of_its_neighbours`.
 
 ## Cost
 
