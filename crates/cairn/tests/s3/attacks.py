@@ -22,7 +22,7 @@ from xml.etree import ElementTree
 from intruders import Key
 from operations import OWNER, cors
 from support import CLUSTER, KIB, MIB, BucketTest, client_without_retries, damage, memory_growth
-from wire import Answer, Form, Request, Signed, ask_admin, metric
+from wire import Answer, Form, Request, Signed, ask_admin, metric, secure
 
 NODE = CLUSTER["nodes"][0]
 LOG = Path(NODE["pid_file"]).with_name("log")
@@ -99,7 +99,10 @@ class Attacks(BucketTest):
             connection.bind((source, 0))
             with contextlib.suppress(ConnectionError):
                 connection.connect(address)
-                connection.sendall(sent)
+                # One that says nothing does not begin a handshake either.
+                if sent:
+                    self.crowd[-1] = secure(connection, address)
+                    self.crowd[-1].sendall(sent)
 
     def assert_served(self, size_bytes=100 * KIB):
         """On new connections, and with no second attempt."""
@@ -146,6 +149,19 @@ class Attacks(BucketTest):
             self.assert_served()
         self.assertEqual(Answer(self.crowd[-1], "POST").outcome, (400, "EntityTooLarge"))
         self.assert_logged("a form broke its policy")
+
+    def test_requests_for_credentials_come_a_byte_at_a_time(self):
+        head = b"POST / HTTP/1.1\r\nHost: any\r\nAuthorization: none\r\nContent-Length: 8000\r\n\r\n"
+        with self.within_budget():
+            self.hold(S3, 32, head)
+            for connection in self.crowd:
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            for _ in range(4000):
+                for connection in self.crowd:
+                    with contextlib.suppress(ConnectionError):
+                        connection.send(b"a")
+                time.sleep(0.001)
+            self.assert_served()
 
     def test_uploads_declare_much_and_send_little(self):
         form = Form(self.s3.generate_presigned_post(self.bucket, "key"), bytes(15 * MIB))
