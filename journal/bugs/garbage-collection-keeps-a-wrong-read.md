@@ -5,7 +5,7 @@ Kind: lost data. Status: fixed. Found by: the review of commit fa590a3d.
 ## How it showed
 
 For 15 s every read of a disk with the last copies returned one wrong bit, while clients overwrote other keys. Afterwards 17 of 2,250 untouched objects gave 500 for good.
-Also, one unreadable sector made zeros of its whole chunk, up to 16 blocks.
+Also, one unreadable sector made zeros of its whole chunk, up to 16 blocks. A tester of the core showed that on real processes.
 
 ## Cause
 

@@ -237,6 +237,11 @@ fn a_copy_whose_condition_fails_moves_no_bytes() {
 }
 
 #[test]
+fn a_copy_that_meets_a_suspension_of_versioning_undoes_no_put() {
+    run("copy_across_modes", &cluster(&["--disks", "1", "--disk-profile", "hdd"]));
+}
+
+#[test]
 fn the_aws_cli_works() {
     run("with_aws_cli", &cluster(&[]));
 }

@@ -119,6 +119,14 @@ impl Operations {
         if outcome.is_ok() || is_unversioned() { outcome } else { Err(Error::Unavailable) }
     }
 
+    /// The sender in whose scope a write fails if it meets another mode than `bucket` was admitted in.
+    pub(super) fn in_the_mode_of(&self, bucket: &Bucket) -> Sender {
+        let (coordinator, id, changes) = (self.coordinator.clone(), bucket.id, bucket.mode_changes);
+        Sender::only_while(move || {
+            coordinator.node().peek_map().bucket(id).is_none_or(|it| it.mode_changes == changes)
+        })
+    }
+
     /// The sender in whose scope `name` may be written or deleted. In a suspended bucket that replaces
     /// its null version, even one that newer versions have made history.
     pub(super) async fn spare_history(&self, permit: &Permit, name: &str) -> S3Result<Sender> {
