@@ -62,6 +62,24 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A rename deletes the only copy when a long copy fails after its early `200`](a-failed-long-copy-looks-like-a-success.md) | fixed |
 | [Behind a proxy that speaks HTTP/1.0, a node that is killed during a long copy seems to acknowledge it](a-cut-long-copy-looks-complete-over-http-1-0.md) | fixed |
 | [After a restore, the log tells the operator to delete objects that are current](the-log-condemns-live-objects.md) | fixed |
+| [A copy of the null version onto its key destroys a put, if versioning is suspended while it runs](a-copy-meets-a-suspension.md) | fixed |
+| [A double click on Replace overwrites a second object](a-double-click-answers-two-questions.md) | fixed |
+| [A failed put that shows late has the version beneath it deleted at once](a-late-failed-put-empties-the-trash.md) | fixed |
+| [A form's file name with an escaped quote gets another key](a-quote-ends-a-forms-file-name.md) | fixed |
+| [A streamed put that its client tries again replaces the object with nothing](a-retried-stream-is-stored-empty.md) | fixed |
+| [With versioning suspended, a failed put that rots makes two healthy disks give up the null version](a-rotten-failed-put-costs-the-null-version.md) | fixed |
+| [A lifecycle rule with no filter expires the whole bucket](a-rule-with-no-filter-empties-the-bucket.md) | fixed |
+| [A bucket's setting reads as set before it is in force](a-setting-reads-as-set-before-it-is-in-force.md) | fixed |
+| [Over TLS or through nginx, a write that its client has closed undoes a later one](a-tls-hang-up-is-not-seen.md) | fixed |
+| [An abort with no upload id deletes the object](an-abort-without-an-id-deletes-the-object.md) | fixed |
+| [An export saves only bytes, and the runbook then erases the disk](an-export-saves-only-bytes.md) | fixed |
+| [Garbage collection writes a wrong read as the chunk, and resets the good bytes](garbage-collection-keeps-a-wrong-read.md) | fixed |
+| [Behind HAProxy, a failed upload after an empty one looks stored](haproxy-hides-connection-close.md) | fixed |
+| [Leaping clocks destroy objects, uploads and locked versions](leaping-clocks-destroy-data.md) | fixed |
+| [`mc mv` destroys an object when its copy fails after the early `200`](mc-takes-a-late-error-for-a-result.md) | fixed |
+| [Our nginx file sends a write again when its node dies](nginx-repeats-a-write.md) | fixed |
+| [One node's setting deletes objects and uploads early](one-nodes-setting-deletes-early.md) | fixed |
+| [The console says that versions are kept, and destroys the only one](the-console-promises-versions-and-destroys-one.md) | fixed |
 
 ## Wrong answers
 
@@ -111,6 +129,21 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A misspelled part is left out of its object, and three more unusual requests](elements-under-the-root-are-skipped.md) | fixed |
 | [A node that is cut off says that a removed bucket exists, and that a public one is private](a-cut-off-node-speaks-for-a-bucket.md) | fixed |
 | [Empty headers and a form's second file are passed over, and some harmless requests are refused](empty-headers-and-second-files.md) | fixed |
+| [A batch of which every delete fails gets 200](a-batch-that-fails-whole-gets-200.md) | fixed |
+| [A bucket that was made again gets 404 from a node that was paused](a-bucket-that-was-made-again-is-denied.md) | fixed |
+| [`copy_cluster.py` says "0 failed" after leaving out versions and locks](a-copy-of-a-cluster-drops-versions.md) | fixed |
+| [While versioning is suspended, a copy of the null version onto its key is answered about the current version](a-copy-of-the-null-version-reads-the-current-one.md) | fixed |
+| [A failed put covers a later conditional put if it is handed over while fewer than two members vote](a-failed-put-is-handed-over-without-a-quorum.md) | **partly fixed** |
+| [After the marker `null`, a listing repeats newer versions](a-null-marker-repeats-versions.md) | fixed |
+| [A put is dated before the conditional put that it replaces](a-put-is-dated-before-a-conditional-put.md) | fixed |
+| [A digest that is spoilt in memory outlasts restarts](a-spoilt-digest-outlasts-restarts.md) | fixed |
+| [A dead drive in an idle cluster passes for a good copy](an-idle-dead-drive-passes-for-a-copy.md) | fixed |
+| [A command with a misnamed field does the widest thing](commands-ignore-unknown-fields.md) | fixed |
+| [A disk reads as drained before it has handed over](drained-is-said-too-early.md) | fixed |
+| [`forget` says that it failed, if the node reports meanwhile](forget-races-a-report.md) | fixed |
+| [`locate` says that no disk has an object of a versioned bucket](locate-ignores-versions.md) | fixed |
+| [`safe-to-stop` approves a stop after which every put fails](safe-to-stop-ignores-cuts-and-a-full-registry.md) | fixed |
+| [`setup` misreads addresses and zones, and replaces missing secrets](setup-misreads-its-input.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -191,6 +224,18 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
 | [After many puts were shed, conditional writes fail with one node away](shed-puts-empty-the-table.md) | **partly fixed** |
 | [An object's room is counted three times if its coordinator dies just after completing it](a-completed-upload-is-counted-thrice.md) | **open** |
+| [A bucket that comes back with an unfinished claim cannot be emptied](a-bucket-that-comes-back-with-a-claim-cannot-be-emptied.md) | fixed |
+| [A damaged current object expires](a-damaged-object-expires.md) | fixed |
+| [A reset connection or an expired certificate passes for a restart of etcd](a-failed-look-at-etcd-passes-for-a-restart.md) | fixed |
+| [Nodes that use TLS never reach etcd again after its hung machine is reset](a-hung-handshake-with-etcd.md) | fixed |
+| [On a mirror of etcd there is never a controller](a-mirrored-etcd-has-no-controller.md) | fixed |
+| [A round waits for a source whose process has ended](a-round-waits-for-a-source-that-has-reopened.md) | fixed |
+| [After a split, one replica alone serves none of its settled keys](a-split-unsettles-every-key.md) | fixed |
+| [After etcd is recovered onto one member, a node that restarts opens no disk](etcd-on-one-member-is-never-used.md) | fixed |
+| [Behind nginx, one paused node stops all clients for a minute](nginx-holds-everybody-for-a-paused-node.md) | fixed |
+| [One voter that missed a vote makes a put wait for a second](one-voter-makes-a-put-wait-a-second.md) | fixed |
+| [Puts fail while a nearly full disk is away, though the other two have room](puts-fail-while-a-nearly-full-disk-is-away.md) | fixed |
+| [Short ranged gets make the memory cache take many times `cache_size`](ranged-gets-overfill-the-memory-cache.md) | fixed |
 
 ## Security
 
@@ -210,6 +255,14 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [While a node sheds load, transfers whose clients have stopped keep all long ones out](stalled-bodies-keep-long-ones-out.md) | fixed |
 | [Anybody can fill the log at 100 MiB a second](strangers-fill-the-log.md) | fixed |
 | [Uploads that trickle, stop or hang up keep room from everybody else](uploads-keep-room-they-only-declared.md) | fixed |
+| [A revoked key works through a node with an old map](a-lost-right-works-through-a-node-with-an-old-map.md) | fixed |
+| [A policy that repeats a field loses part of its `Deny`](a-policy-loses-a-repeated-field.md) | fixed |
+| [A key's holder writes a token that stalls a node, or fills its memory](a-self-made-token-passes-no-limit.md) | fixed |
+| [A stranger exhausts a node's memory with slow requests to STS](a-slow-request-to-sts-pins-buffers.md) | fixed |
+| [Three long heads of answers make nginx refuse everybody](long-heads-take-every-node-out-of-nginx.md) | fixed |
+| [`/metrics` names buckets without the token](metrics-name-buckets-without-the-token.md) | fixed |
+| [Requests do what a policy denies, beside their own action](requests-need-fewer-actions-than-they-use.md) | fixed |
+| [With TLS, the limit on connections cuts off requests that are running](tls-limit-cuts-off-running-requests.md) | fixed |
 
 ## The checks themselves
 
@@ -224,3 +277,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The store's oracle knows no cause for damage when one fault takes a batch of moves and its echo](the-store-oracle-and-a-lost-batch-of-moves.md) | fixed |
 | [Three earlier fixes had no test](three-fixes-had-no-test.md) | fixed |
 | [`cairn verify` passes a wrong 416 and a wrong ETag](verify-passes-wrong-answers.md) | fixed |
+| [The simulator demands a feature level of which no trace is left](the-oracle-demands-a-level-that-nothing-remembers.md) | fixed |
+| [The oracle expects a mode of a drive that never had it](the-oracle-expects-a-mode-of-a-drive-that-never-had-it.md) | fixed |
+| [The oracle takes a voided put for an early expiry](the-oracle-takes-a-void-for-an-expiry.md) | fixed |

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 /// Names one version of an object.
 ///
 /// Of two with ids of their own, the higher is the newer. The null version sorts first here, but its
-/// age is that of its [write](Position::of).
+/// age is that of its [write](crate::ObjectInfo::position).
 #[derive(
     Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -22,14 +22,6 @@ pub enum VersionId {
 }
 
 impl VersionId {
-    /// Where it stands, while its register holds `version`.
-    pub fn position(self, version: Version) -> Position {
-        match self {
-            Self::Own(position) => position,
-            Self::Null => Position::of(version),
-        }
-    }
-
     pub(crate) fn from_text(text: &str) -> Option<Self> {
         let half = |digits| u128::from_str_radix(text.get(digits)?, 16).ok().map(u128::to_be_bytes);
         let position = half(0..32).zip(half(32..64)).and_then(|(high, low)| {
@@ -69,8 +61,8 @@ impl Position {
         nonce: u32::MAX,
     };
 
-    /// That of a plain write, or of any write of the null version.
-    pub fn of(Version { epoch, counter, writer, step, born: _ }: Version) -> Self {
+    /// That of a plain write, or of a new null version. For what is stored, see [`crate::key::position`].
+    pub(crate) fn of(Version { epoch, counter, writer, step, born: _ }: Version) -> Self {
         Self { epoch, counter, writer, step: step.try_into().unwrap_or(u32::MAX), nonce: 0 }
     }
 

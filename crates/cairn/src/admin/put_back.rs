@@ -59,7 +59,7 @@ pub struct Request {
 
 /// Text that tells the versions of a key apart, even null ones, and sorts them oldest first.
 pub fn order_of(info: &ObjectInfo) -> String {
-    VersionId::Own(info.version_id.position(info.version)).to_string()
+    VersionId::Own(info.position()).to_string()
 }
 
 /// These need the token.

@@ -39,7 +39,7 @@ impl Handler<'_> {
         }
         let held = self.replica.store.stat_with(null.clone(), self.prompt_sight()).await?;
         let held = held.filter(|it| it.object.is_some()).map(|it| (null.clone(), it));
-        let position = |(register, stat): &(Key, Stat)| key::position(register, stat.version);
+        let position = |(register, stat): &(Key, Stat)| key::position(register, stat);
         Ok(newest.into_iter().chain(held).max_by_key(position).map(|(_, stat)| stat))
     }
 
@@ -62,9 +62,8 @@ impl Handler<'_> {
         // Last, as it also checks that the epoch has lasted.
         let held = self.look_up(null, sight, Handle::stat_with, |stat| stat).await?;
         let newest = newest.map(|(register, stat)| (register, Some(stat)));
-        let position = |(register, stat): &(Key, Option<Stat>)| {
-            stat.map(|it| key::position(register, it.version))
-        };
+        let position =
+            |(register, stat): &(Key, Option<Stat>)| stat.map(|it| key::position(register, &it));
         let null = (null.clone(), held);
         Ok(newest.filter(|it| position(it) > position(&null)).unwrap_or(null))
     }
