@@ -184,6 +184,26 @@ async fn a_listing_repeats_nothing_after_a_null_version_that_has_left_no_trace()
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "a version is listed twice")]
+async fn known_issue_a_listing_repeats_versions_after_a_null_version_that_was_replaced() {
+    let stage = enabled().await;
+    for mode in [Enabled, Suspended, Enabled] {
+        stage.set_versioning(mode).await;
+        stage.put("k", &body(1, 10)).await.unwrap();
+    }
+    let mut query = ListQuery { limit: 2, ..ListQuery::default() };
+    let first = stage.client.list_versions(&stage.bucket, &query, None).await.unwrap();
+    let [newer, last] = [0, 1].map(|at| first.entries[at].1.info.version_id);
+    assert_eq!(last, VersionId::Null);
+    stage.set_versioning(Suspended).await;
+    stage.put("k", &body(2, 10)).await.unwrap();
+    query.after = first.next;
+    let second = stage.client.list_versions(&stage.bucket, &query, Some(last)).await;
+    let repeats = second.is_ok_and(|it| it.entries.iter().any(|it| it.1.info.version_id == newer));
+    assert!(!repeats, "a version is listed twice");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listing_goes_on_after_versions_that_were_deleted_as_they_were_listed() {
     let stage = enabled().await;
     let mut ids = Vec::new();

@@ -139,8 +139,8 @@ impl Expiries {
         let was_void = |at| {
             let mut drives = version.drives.iter().filter_map(|&nth| world.drives().nth(nth));
             version.drives.len() == 1
-                && drives.all(|(_, it)| it.is_harmed())
-                && !world.stacks.was_named(null, info.version_id, at)
+                && drives.all(|(_, it)| it.was_harmed_by(at))
+                && !world.stacks.was_named(null, info.version_id, Duration::MAX)
         };
         let is_ours = |&at: &Duration| {
             version.was_found

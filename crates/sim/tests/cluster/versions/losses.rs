@@ -138,6 +138,8 @@ fn until_the_level_is_raised_the_healthy_disks_keep_a_null_version_beneath_a_rot
             assert!(store.read(&stage.store_key(KEY)).is_some(), "{node} has given it up");
             assert_eq!(store.stat(&stage.store_key(KEY)).map(|it| it.version.step), Some(0));
         }
+        let address = Address { name: KEY, version_id: Some(VersionId::Null) };
+        assert_eq!(stage.client(READER).get_salvaged(address).await, null);
         for node in [A, B, C] {
             restart_as(&stage, node, Level::LATEST).await;
         }

@@ -60,6 +60,11 @@ fn is_waited_out(leap: impl AsyncFn(&Stage) + Copy + Sync + 'static) {
 }
 
 #[test]
+fn a_real_node_waits_for_a_whole_day() {
+    assert_eq!(cairn_cluster::Config::default().leap_wait, Day::REAL.0);
+}
+
+#[test]
 fn a_leap_is_waited_out_though_all_nodes_restart_with_it() {
     is_waited_out(async |stage| {
         stage.machines().iter().for_each(|it| stage.restart(it.id));
