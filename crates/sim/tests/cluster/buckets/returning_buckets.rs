@@ -75,3 +75,27 @@ fn a_disk_that_serves_through_a_rebuild_does_not_vote_before_it_has_told_of_a_re
         stage.until_whole().await
     });
 }
+
+#[test]
+#[should_panic(expected = "all say: its removal was undone")]
+fn known_issue_one_old_disk_brings_a_removed_bucket_back_after_a_move() {
+    holds(async |stage| {
+        let writer = stage.client(WRITER);
+        let bucket = writer.find_or_create_bucket("albums").await.expect("all is well");
+        let client = writer.in_bucket(bucket.clone());
+        client.put(KEY, 100).await.expect("all is well");
+        let image = stage.snapshot(A);
+        client.delete(KEY).await.expect("all is well");
+        client.remove_bucket().await.expect("it is empty");
+        stage.add_newcomer().await?;
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        until("D has the seat", || stage.holders(KEY).contains(&stage.disk(D).id)).await?;
+        stage.until_whole().await?;
+        stage.let_reports_pass().await;
+        stage.bring_back(A, image);
+        sleep(stage.layout.config.sweep_every * 2).await;
+        stage.until_whole().await?;
+        assert!(stage.map().bucket(bucket.id).is_none(), "its removal was undone");
+        Ok(())
+    });
+}

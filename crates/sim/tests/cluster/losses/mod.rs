@@ -2,6 +2,7 @@
 
 pub mod accepted_losses;
 pub mod accepting;
+pub mod fallen_floors;
 pub mod lone_members;
 pub mod remains;
 pub mod salvage;

@@ -1,0 +1,79 @@
+//! Nodes that hold nothing are in the map, and count when most nodes must answer.
+
+use cairn_cluster::Error;
+use cairn_disk::Faults;
+use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Crash, Layout, ms, script, until};
+
+use crate::stage::*;
+
+/// C runs on with a drive that has died, and D takes its seat.
+async fn lose_the_disk_of_c(stage: &Stage) -> Played {
+    stage.add_newcomer().await?;
+    stage.until_whole().await?;
+    let dead = stage.disk(C);
+    stage.drive(&dead).disk().set_faults(Faults { failed: true, ..Faults::default() });
+    stage.restart(C);
+    stage.give_up(C).await?;
+    until("D has the seat", || {
+        !stage.holders(KEY).contains(&dead.id) && !stage.map().awaits_ratification()
+    })
+    .await
+}
+
+#[test]
+#[should_panic(expected = "all say: three of four nodes are not enough")]
+fn known_issue_a_node_whose_disk_was_rebuilt_elsewhere_does_not_count_as_away() {
+    holds(async |stage| {
+        lose_the_disk_of_c(&stage).await?;
+        stage.machine(A).crash(Crash::Power);
+        sleep(ms(5000)).await;
+        let created = stage.client(WRITER).find_or_create_bucket("albums").await;
+        assert!(created.is_ok(), "three of four nodes are not enough: {created:?}");
+        stage.machine(A).start();
+        Ok(())
+    });
+}
+
+/// C, D and a fifth are most of the nodes that have had disks, but so are A, B and C.
+#[test]
+fn it_does_not_stand_in_for_a_node_that_has_a_catalog() {
+    holds(async |stage| {
+        lose_the_disk_of_c(&stage).await?;
+        let fifth = stage.add_machine(1);
+        fifth.start();
+        until("it serves", || !fifth.replicas().is_empty() && !stage.map().awaits_ratification())
+            .await?;
+        [A, B].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        sleep(ms(5000)).await;
+        let reader = stage.machine(READER);
+        let found = reader.perform(async |host| host.coordinator().bucket("albums").await).await;
+        assert_eq!(found, Some(Err(Error::Unavailable)));
+        [A, B].into_iter().for_each(|node| stage.machine(node).start());
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: the first nodes do not serve")]
+fn known_issue_first_nodes_that_are_half_of_those_listed_do_not_serve() {
+    let layout = || {
+        let mut layout = Layout { from_birth: true, ..Layout::plain(6) };
+        layout.upkeep.first_nodes = 3;
+        layout
+    };
+    let summary = campaign(4).run(|run| {
+        let played = script(run, layout, async |world| {
+            let late = [4, 5, 6].map(|id| world.machine(NodeId(id)));
+            late.iter().for_each(|it| it.crash(Crash::Power));
+            sleep(ms(30_000)).await;
+            let put = world.client(A).put(KEY, 100).await;
+            assert!(put.is_ok(), "the first nodes do not serve: {put:?}");
+            late.iter().for_each(|it| it.start());
+            Ok(())
+        });
+        played.map(|passed| passed.counters)
+    });
+    summary.expect_no_violation();
+}
