@@ -1,6 +1,7 @@
 //! Reading a disk before there is a store to do it: one read at a time, with retries.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use crate::OpenError;
 /// How often anything is read before it is given up as damaged. Errors and flipped bits can pass.
 pub const ATTEMPTS: u8 = 3;
 
-/// With more than this many unreadable sectors, the fault is the disk's and not the sectors'.
+/// With more than this many unreadable sectors, the fault may be the disk's and not the sectors'.
 const MOST_BAD_SECTORS: usize = 64;
 
 /// A disk that has not given the same bytes [`ATTEMPTS`] times running by now is not believed.
@@ -24,7 +25,7 @@ pub struct Probe<'a> {
     sink: Sink,
     completions: mpsc::UnboundedReceiver<Completion>,
     next_io: u64,
-    bad_sectors: BTreeSet<u64>,
+    bad_sectors: BTreeMap<u64, IoError>,
     /// Where a superblock was read. Any other sector may be a hole in a file, whose read cannot fail.
     pub control_offset: u64,
 }
@@ -39,13 +40,23 @@ impl<'a> Probe<'a> {
             sink,
             completions,
             next_io: 0,
-            bad_sectors: BTreeSet::new(),
+            bad_sectors: BTreeMap::new(),
             control_offset: 0,
         }
     }
 
     pub fn device_bytes(&self) -> u64 {
         self.device.size_bytes()
+    }
+
+    /// The error of a disk on which many sectors could not be read.
+    pub fn widespread_fault(&self) -> Option<OpenError> {
+        self.bad_sectors.values().nth(MOST_BAD_SECTORS).cloned().map(OpenError::Io)
+    }
+
+    /// Whether zeros have stood in for any sector in `range`.
+    pub fn is_any_bad(&self, range: Range<u64>) -> bool {
+        self.bad_sectors.range(range).next().is_some()
     }
 
     /// One attempt.
@@ -80,13 +91,10 @@ impl<'a> Probe<'a> {
                     to_do.extend([(offset + half as u64, len - half, 1), (offset, half, 1)]);
                 }
                 Err(_) if attempt < ATTEMPTS => to_do.push((offset, len, attempt + 1)),
-                Err(error) if self.bad_sectors.len() == MOST_BAD_SECTORS => {
-                    return Err(OpenError::Io(error));
-                }
-                Err(_) => {
+                Err(error) => {
                     // A sector is bad only if others can be read meanwhile.
                     self.read(self.control_offset, sector_bytes).await.map_err(OpenError::Io)?;
-                    self.bad_sectors.insert(offset);
+                    self.bad_sectors.insert(offset, error);
                     into.resize(into.len() + len, 0);
                 }
             }

@@ -60,8 +60,7 @@ fn expect_every_put(disk: &Fixture) {
 }
 
 #[test]
-#[should_panic(expected = "no data is harmed")]
-fn known_issue_a_scratch_in_free_space_costs_nothing() {
+fn a_scratch_in_free_space_costs_nothing() {
     for (distance, noted) in [(8, None), (8, Some(PUTS)), (3, Some(PUTS))] {
         let (mut disk, last) = crashed_disk();
         open(&mut disk, last + distance, noted).expect("no data is harmed");
