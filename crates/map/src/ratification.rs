@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Epoch, Landmark, Map, NodeId, PartitionId, Refusal, Rule};
+use crate::{Disk, DiskId, Epoch, Landmark, Map, NodeId, PartitionId, Refusal, Rule};
 
 /// A node's part in ratifying.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,8 +39,24 @@ impl Map {
     /// Whether the vows of the chosen nodes ratify this map. They must be most of all nodes, and
     /// most of the established ones, or a history could win by enrolling nodes of its own.
     pub fn is_majority(&self, chosen: impl Fn(NodeId) -> bool) -> bool {
+        self.is_majority_of(|_| true, chosen)
+    }
+
+    /// Whether `node` has a disk that is gone, and no partition is left on any of its disks.
+    pub fn is_emptied_by_loss(&self, node: NodeId) -> bool {
+        self.disks_of(node).all(|it| it.partitions.is_empty())
+            && self.disks_of(node).any(Disk::is_gone)
+    }
+
+    /// Whether the chosen nodes are a majority of those that count.
+    pub fn is_majority_of(
+        &self,
+        counts: impl Fn(NodeId) -> bool,
+        chosen: impl Fn(NodeId) -> bool,
+    ) -> bool {
         let carries = |roles: &[VoterRole]| {
-            let voters = self.nodes().filter(|node| roles.contains(&node.voter_role));
+            let voters =
+                self.nodes().filter(|node| roles.contains(&node.voter_role) && counts(node.id));
             let (all, ayes) = voters
                 .fold((0, 0), |(all, ayes), node| (all + 1, ayes + usize::from(chosen(node.id))));
             all == 0 || ayes > all / 2

@@ -2,17 +2,19 @@
 //!
 //! The registry's word is not enough to deny that a bucket exists, since it may have been restored
 //! from before the bucket was created. A change to the catalog is answered only when the disks of
-//! most nodes have it, and any two majorities share a node.
+//! most nodes have it, and any two majorities share a node. One whose disks are gone, and have been
+//! rebuilt elsewhere, answers only for its map. So most of the others must agree as well.
 //!
 //! A round of calls costs as much as the cluster is large. So requests only wait for one, and the
 //! rate of rounds does not depend on the rate of requests.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::FutureExt;
 
-use super::ratify::canvass;
+use super::ratify::{canvass, canvass_until};
 use crate::RestoreGuard;
 use crate::message::{Answer, Question, Refusal, Reply, Request};
 use crate::single_flight::SingleFlight;
@@ -75,7 +77,12 @@ impl RestoreGuard {
             let Some(Answer::Shape(shape)) = answer else { return false };
             node.catch_up(shape.epoch).await && node.peek_map().has_passed(shape)
         };
-        let carried = canvass(&map, agrees).await;
+        // By the latest map, as a node may have been emptied since the round began.
+        let have_catalogs = |agreed: &BTreeSet<_>| {
+            let latest = node.map();
+            map.is_majority_of(|it| !latest.is_emptied_by_loss(it), |it| agreed.contains(&it))
+        };
+        let carried = canvass_until(&map, agrees, have_catalogs).await;
         self.has_confirmed_catalog.fetch_or(carried, SeqCst);
         carried
     }

@@ -60,6 +60,15 @@ pub(super) async fn canvass<F: Future<Output = bool>>(
     map: &Map,
     ask: impl Fn(NodeId) -> F,
 ) -> bool {
+    canvass_until(map, ask, |_| true).await
+}
+
+/// The same, but it goes on until those that have agreed also `are_enough`.
+pub(super) async fn canvass_until<F: Future<Output = bool>>(
+    map: &Map,
+    ask: impl Fn(NodeId) -> F,
+    are_enough: impl Fn(&BTreeSet<NodeId>) -> bool,
+) -> bool {
     let mut nodes: Vec<_> = map.node_ids().collect();
     nodes.sort_by_cached_key(|&id| !map.disks_of(id).any(|it| it.presence == Presence::Up));
     let ask = |id| ask(id).map(move |agrees| agrees.then_some(id));
@@ -67,7 +76,10 @@ pub(super) async fn canvass<F: Future<Output = bool>>(
     let mut agreed = BTreeSet::new();
     // Judging a majority takes a pass over all nodes, which is not worth making for fewer.
     let fewest = map.nodes().filter(|it| it.voter_role != VoterRole::WrittenOff).count() / 2;
-    while agreed.len() < fewest || !map.is_majority(|node| agreed.contains(&node)) {
+    while agreed.len() < fewest
+        || !map.is_majority(|node| agreed.contains(&node))
+        || !are_enough(&agreed)
+    {
         let Some(answer) = answers.next().await else { return false };
         agreed.extend(answer);
     }

@@ -46,6 +46,7 @@ impl Host {
 
     /// Whether what this node does not know counts for anything. Disks that are lost, closed or yet
     /// to get their votes back know too little, so a node with such disks needs one that votes.
+    /// One that has been emptied never gets that. It answers, and whoever asks counts no catalog for it.
     fn is_witness(&self, map: &Map) -> bool {
         let mut voters = self.voters.lock();
         if voters.epoch != map.epoch() {
@@ -56,7 +57,9 @@ impl Host {
         let serves = |disk| self.replica(disk).is_some();
         let is_sound =
             |it: &Disk| it.opened_at == Epoch(0) || (serves(it.id) && it.unsynced.is_empty());
-        voters.disks.iter().any(|&disk| serves(disk)) || map.disks_of(self.id()).all(is_sound)
+        voters.disks.iter().any(|&disk| serves(disk))
+            || map.disks_of(self.id()).all(is_sound)
+            || map.is_emptied_by_loss(self.id())
     }
 }
 

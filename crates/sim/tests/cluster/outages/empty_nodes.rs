@@ -22,16 +22,19 @@ async fn lose_the_disk_of_c(stage: &Stage) -> Played {
     .await
 }
 
+fn mend_the_drive_of_c(stage: &Stage) {
+    stage.drive(&stage.disk(C)).disk().set_faults(Faults::default());
+}
+
 #[test]
-#[should_panic(expected = "all say: three of four nodes are not enough")]
-fn known_issue_a_node_whose_disk_was_rebuilt_elsewhere_does_not_count_as_away() {
+fn a_node_whose_disk_was_rebuilt_elsewhere_does_not_count_as_away() {
     holds(async |stage| {
         lose_the_disk_of_c(&stage).await?;
         stage.machine(A).crash(Crash::Power);
         sleep(ms(5000)).await;
         let created = stage.client(WRITER).find_or_create_bucket("albums").await;
         assert!(created.is_ok(), "three of four nodes are not enough: {created:?}");
-        stage.machine(A).start();
+        mend_the_drive_of_c(&stage);
         Ok(())
     });
 }
@@ -50,7 +53,7 @@ fn it_does_not_stand_in_for_a_node_that_has_a_catalog() {
         let reader = stage.machine(READER);
         let found = reader.perform(async |host| host.coordinator().bucket("albums").await).await;
         assert_eq!(found, Some(Err(Error::Unavailable)));
-        [A, B].into_iter().for_each(|node| stage.machine(node).start());
+        mend_the_drive_of_c(&stage);
         Ok(())
     });
 }
