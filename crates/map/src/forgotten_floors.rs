@@ -9,6 +9,20 @@ use crate::rebuilt::EARLIER_EPOCH_MARGIN;
 use crate::{Epoch, Map, PartitionId, Refusal};
 
 impl Map {
+    /// Each floor of partition `id` that a disk has settled, and this map lacks, is before this epoch.
+    /// A rebuild may have cost the map such a floor, or it may [have fallen](Self::has_floor_fallen).
+    pub fn forgotten_floors_end(&self, id: PartitionId) -> Epoch {
+        match self.has_floor_fallen(id) {
+            true => self.placed(id).floor_rose_at.max(self.rebuilt_at),
+            false => self.rebuilt_at,
+        }
+    }
+
+    /// Whether partition `id` has lost every member that had settled its floor, and has had no floor since.
+    pub fn has_floor_fallen(&self, id: PartitionId) -> bool {
+        self.partition(id).is_some_and(|it| it.floor == Epoch(0) && it.floor_rose_at > Epoch(0))
+    }
+
     /// The last epoch in which any floor rose, or doubt took the place of a forgotten one.
     pub fn floor_rose_at(&self) -> Epoch {
         self.floor_rose_at

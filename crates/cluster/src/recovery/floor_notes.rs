@@ -21,7 +21,7 @@ use parking_lot::RwLock;
 use tokio::sync::OnceCell;
 
 use super::{Catalog, DiskVow, Stamp};
-use crate::floors::{Floors, piece_of, whole_of};
+use crate::floors::{Floors, may_be_below_forgotten_floor, piece_of, whole_of};
 use crate::notes::{self, FloorNote, Standing};
 use crate::{Node, key};
 
@@ -89,7 +89,7 @@ impl Table {
         notes().any(|it| matches!(it, Standing::Settled(_))).then_some(true)
     }
 
-    /// The floor of `piece`, if it is from before the last rebuild and `map` lacks it.
+    /// The floor of `piece`, if `map` has lost it in a rebuild or let it fall.
     fn forgotten(&self, map: &Map, piece: PartitionId) -> Option<Epoch> {
         let (id, noted) = (whole_of(map, piece), self.floor(piece));
         has_forgotten(map, id, noted).then_some(noted)
@@ -98,7 +98,7 @@ impl Table {
 
 fn has_forgotten(map: &Map, id: PartitionId, floor: Epoch) -> bool {
     let is_lower = map.partition(id).is_some_and(|it| it.floor < floor);
-    (is_lower || map.has_floor_leapt_over(id, floor)) && floor < map.rebuilt_at()
+    (is_lower || map.has_floor_leapt_over(id, floor)) && floor < map.forgotten_floors_end(id)
 }
 
 /// The notes on one disk.
@@ -311,7 +311,7 @@ impl FloorNotes {
         Ok(self.table(map.partition_count()).await?.read().is_settled(map, disk, id))
     }
 
-    /// The floors that the disk has settled, and that a rebuild has cost `map`.
+    /// The floors that the disk has settled, and that `map` has lost in a rebuild or let fall.
     pub async fn forgotten(&self, map: &Map) -> Result<Floors, Error> {
         let table = self.table(map.partition_count()).await?.read();
         let floors = table.notes.keys().filter_map(|&it| Some((it, table.forgotten(map, it)?)));
@@ -334,12 +334,12 @@ impl FloorNotes {
 
     /// What gives the version under which the disk is to store a copy of a value.
     pub async fn judge(&self, key: &Key, version: Version) -> Result<impl Fn() -> Version, Error> {
-        let (rebuilt_at, count) = {
+        let (is_old, count) = {
             let map = self.node.peek_map();
-            (map.rebuilt_at(), map.partition_count())
+            (may_be_below_forgotten_floor(&map, key, version), map.partition_count())
         };
         let mut table = None;
-        if version.born_in() < rebuilt_at.0 {
+        if is_old {
             let held = self.store.stat(key.clone()).await?.map(|it| it.version);
             if held < Some(version) || held == Some(version.disputed()) {
                 table = Some(self.table(count).await?);

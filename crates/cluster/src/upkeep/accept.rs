@@ -59,8 +59,9 @@ impl Host {
             return Some(disk.to_string());
         }
         let mut busy = self.any_handing_over(partitions).await;
-        // A member may dispute what it copies after a rebuild, and the others must then copy that.
-        for _ in 0..1 + usize::from(map.rebuilt_at() > Epoch(0)) {
+        // A member may dispute what it copies, and the others must then copy that.
+        let may_dispute = partitions.iter().any(|&id| map.forgotten_floors_end(id) > Epoch(0));
+        for _ in 0..1 + usize::from(may_dispute) {
             if busy.is_none() {
                 busy = self.any_unmerged(map, partitions).await;
             }

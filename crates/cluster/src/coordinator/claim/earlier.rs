@@ -10,6 +10,7 @@ use super::{Claim, Expiry, Proposer, Write};
 use crate::coordinator::failed_writes::Sought;
 use crate::coordinator::quorum_read::{Finding, Goal};
 use crate::counters::Event;
+use crate::floors::may_be_below_forgotten_floor;
 use crate::message::{Refusal, Source};
 use crate::{Error, ObjectInfo, VersionId, key};
 
@@ -108,12 +109,12 @@ impl Proposer<'_> {
         Ok(self.coordinator.stat(&upload, true).await?.map(|record| (upload, record)))
     }
 
-    /// A claim from before a rebuild may have been finished, and its value deleted. A witness to that
+    /// A claim below a forgotten floor may have been finished, and its value deleted. A witness to that
     /// need not have seen the claim until the doubt is accepted, and could not dispute a new commit.
     fn may_yet_be_disputed(&self, claim: &Claim) -> Result<bool, Error> {
         let node = &self.coordinator.node;
-        let rebuilt_at = node.peek_map().rebuilt_at();
-        let is_old = claim.write.as_ref().is_some_and(|it| it.version.born_in() < rebuilt_at.0);
+        let is_old = (claim.write.as_ref())
+            .is_some_and(|it| may_be_below_forgotten_floor(&node.peek_map(), self.key, it.version));
         Ok(is_old && node.route(self.key)?.doubt.is_some())
     }
 

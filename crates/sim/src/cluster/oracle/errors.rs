@@ -186,8 +186,8 @@ fn is_doubted_for_a_diverged_disk(world: &World, partition: PartitionId) -> bool
     }) && may_have_diverged(world)
 }
 
-/// Whether a member has `key` as disputed, and that write really lay below a floor before a rebuild.
-/// It must not be the last that was acknowledged, unless that floor rose in another history.
+/// Whether a member has `key` as disputed, and that write really lay below a floor before a rebuild,
+/// or below one that has fallen. It must not be the last that was acknowledged, unless that floor rose in another history.
 /// Or else an operator may have given it up, and it hides no value that was acknowledged since.
 pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     let map = world.map();
@@ -207,13 +207,23 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
             })
     };
     let excuse = if live.is_some() { Excuse::DisputedAcrossHistories } else { Excuse::Disputed };
-    let excuse = match world.registry.revisions().iter().any(is_cause) {
+    let has_cause = world.registry.revisions().iter().any(is_cause)
+        || (live.is_none() && has_floor_fallen_from_above(world, key, disputed));
+    let excuse = match has_cause {
         true => Some(excuse),
         false => (may_have_been_given_up(world, key, disputed)
             && acknowledged.is_none_or(|it| may_be_gone(world, key, it.version)))
         .then_some(Excuse::DisputedAfterAcceptance),
     };
     excuse.map(Excuse::invoke).is_some()
+}
+
+/// Whether a floor had passed `version`, and then fell for want of a member that had settled it.
+fn has_floor_fallen_from_above(world: &World, key: &Key, version: Version) -> bool {
+    let floor = |map: &Map| Some(map.partition(key::partition(map, key)?)?.floor.0);
+    world.registry.revisions().array_windows().any(|[before, after]| {
+        floor(&before.map) > Some(version.epoch) && floor(&after.map) == Some(0)
+    })
 }
 
 /// Whether the acknowledged `version` is a delete, or may have been deleted or given up.

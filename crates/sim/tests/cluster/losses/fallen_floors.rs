@@ -3,6 +3,8 @@
 use cairn_cluster::{Error, Operation};
 use cairn_disk::Image;
 use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::trace;
 use cairn_sim::cluster::{Value, until};
 
 use crate::hand_over::old_copies::{delete_without_trace, plug_in};
@@ -46,17 +48,21 @@ async fn replace_the_members(stage: &Stage, destroyed: &[NodeId]) -> Played {
     stage.order(Operation::AcceptSurvivors).await
 }
 
-async fn expect_only_the_live_value(stage: &Stage, value: Value) -> Played {
+async fn expect_it_not_served(stage: &Stage) -> Played {
     stage.until_whole().await?;
     let found = stage.client(READER).get(KEY).await;
     assert!(matches!(found, Ok(None) | Err(Error::PossiblyStale)), "a delete is undone: {found:?}");
+    Ok(())
+}
+
+async fn expect_only_the_live_value(stage: &Stage, value: Value) -> Played {
+    expect_it_not_served(stage).await?;
     assert_eq!(stage.client(READER).get(LIVE).await, Ok(Some(value)));
     Ok(())
 }
 
 #[test]
-#[should_panic(expected = "all say: a delete is undone")]
-fn known_issue_a_retired_disk_undoes_no_delete_that_the_lost_members_know_of() {
+fn a_retired_disk_undoes_no_delete_that_the_lost_members_know_of() {
     for destroyed in [&[][..], &[B, C]] {
         holds_in_production(async move |stage| {
             let (value, image) = retire_a_disk_and_delete(&stage).await;
@@ -68,8 +74,7 @@ fn known_issue_a_retired_disk_undoes_no_delete_that_the_lost_members_know_of() {
 }
 
 #[test]
-#[should_panic(expected = "all say: a delete is undone")]
-fn known_issue_nor_does_one_that_comes_just_after_the_acceptance() {
+fn nor_does_one_that_comes_just_after_the_acceptance() {
     holds_in_production(async |stage| {
         let (value, image) = retire_a_disk_and_delete(&stage).await;
         let unsealed = [A, B, C].map(|node| stage.hold_change(node, "Seal"));
@@ -81,8 +86,7 @@ fn known_issue_nor_does_one_that_comes_just_after_the_acceptance() {
 }
 
 #[test]
-#[should_panic(expected = "all say: a delete is undone")]
-fn known_issue_nor_does_the_oldest_of_three_backups() {
+fn nor_does_the_oldest_of_three_backups() {
     holds(async |stage| {
         let value = stage.client(WRITER).put(LIVE, 200).await.expect("all is well");
         let oldest = stage.snapshot(A);
@@ -94,5 +98,30 @@ fn known_issue_nor_does_the_oldest_of_three_backups() {
         until("it is in doubt", || stage.map().doubted().count() == 1).await?;
         stage.order(Operation::AcceptSurvivors).await?;
         expect_only_the_live_value(&stage, value).await
+    });
+}
+
+/// It has handed over before the floor falls, and has no key that would make it do so again.
+#[test]
+fn a_lost_member_with_no_keys_still_knows_of_the_delete() {
+    holds_in_production(async |stage| {
+        let image = stage.snapshot(B);
+        stage.wipe(B);
+        seat_new_disks(&stage, &[B]).await?;
+        stage.until_whole().await?;
+        delete_without_trace(&stage).await?;
+        sleep(stage.layout.upkeep.seal_every * 8).await;
+        let before = trace::counted("lost-disk-redundant");
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        until("it is handed over", || trace::counted("lost-disk-redundant") > before).await?;
+
+        [B, C].into_iter().for_each(|node| stage.wipe(node));
+        stage.add_machine(1);
+        stage.bring_back(D, image);
+        let spare = stage.add_machine(1);
+        spare.start();
+        seat_new_disks(&stage, &[B, C, spare.id]).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        expect_it_not_served(&stage).await
     });
 }

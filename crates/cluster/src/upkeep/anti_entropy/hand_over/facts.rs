@@ -11,6 +11,7 @@ use super::decision::{Bucket, Role, Standing, holders, is_below, is_later_condit
 use super::{Entry, HandOver, QUORUM};
 use crate::coordinator::Veto;
 use crate::entry::counts;
+use crate::floors::may_be_below_forgotten_floor;
 use crate::key::{self, Kind};
 use crate::message::{Answer, Question, Refusal};
 use crate::recovery::Stamp;
@@ -283,7 +284,7 @@ impl HandOver<'_> {
         key: &Key,
         version: Version,
     ) -> Result<bool, Refusal> {
-        if version.born_in() >= self.host.node.peek_map().rebuilt_at().0 {
+        if !may_be_below_forgotten_floor(&self.host.node.peek_map(), key, version) {
             return Ok(false);
         }
         for member in seats.iter().map(|&seat| &route.disks[seat]) {
