@@ -145,12 +145,16 @@ pub enum Rule {
     OnlySettledVersionsSkipTheJoiner,
     /// Lifecycle rules judge ages by the lower median of several clocks.
     ExpiryByClusterTime,
-    /// They wait for a day if that has leapt ahead.
+    /// They, aborts of uploads and the ends of locks believe a leap ahead only after a day.
     ExpiryWaitsOutLeaps,
+    /// A short day or lifetime of uploads counts only if other nodes have it too.
+    LifetimesAreAgreed,
     /// A version expires only if a quorum has it just as the disk that judged it did.
     ExpiryIsConditional,
     /// A noncurrent version expires only while the version exists that its age counts from.
     OnlyNoncurrentExpire,
+    /// Its days count from when a quorum had the version above it, and not from that one's date.
+    NoncurrentSinceShown,
     /// The newer versions that a rule keeps are counted again under the claim.
     ExpiryCountsNewerVersions,
     /// A current marker expires only if, under the claim, no other version is left.
@@ -181,7 +185,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 84] = [
+    pub const ALL: [Self; 86] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -251,8 +255,10 @@ impl Rule {
         Self::OnlySettledVersionsSkipTheJoiner,
         Self::ExpiryByClusterTime,
         Self::ExpiryWaitsOutLeaps,
+        Self::LifetimesAreAgreed,
         Self::ExpiryIsConditional,
         Self::OnlyNoncurrentExpire,
+        Self::NoncurrentSinceShown,
         Self::ExpiryCountsNewerVersions,
         Self::OnlyLoneMarkersExpire,
         Self::MarkersExpireLast,

@@ -25,7 +25,7 @@ impl Coordinator {
     /// Fails unless the bucket's versions can be locked. Once they can, that never changes.
     pub async fn require_bucket_lock(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Error> {
         let find = |map: &Map| {
-            let bucket = map.bucket(bucket.id).ok_or(Error::NoSuchBucket)?;
+            let bucket = Self::bucket_in(map, bucket.id)?;
             bucket.settings.lock.map(drop).ok_or(Error::NoBucketLock)
         };
         self.look_up(find).await?
@@ -102,11 +102,8 @@ impl Coordinator {
     ) -> Result<(), Error> {
         let binds = |it: &Retention| it.mode == RetentionMode::Compliance || !bypass.governance;
         let Some(retention) = retention.filter(binds) else { return Ok(()) };
-        let now_ms = match self.obeys(Rule::RetentionByClusterTime) {
-            true => Box::pin(self.node.cluster_time()).await?.earliest_ms,
-            false => self.node.env.runtime.wall_ms(),
-        };
+        let now = Box::pin(self.node.trusted_time()).await?;
         let refusal = Error::Locked(Protection::Retention(retention));
-        (now_ms >= retention.until_ms).then_some(()).ok_or(refusal)
+        now.has_reached(retention.until_ms).then_some(()).ok_or(refusal)
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{Bucket, BucketId, Day, LifecycleRevision, LifecycleRule, TagSet};
+use cairn_map::{Bucket, BucketId, LifecycleRevision, LifecycleRule, TagSet};
 use cairn_store::Key;
 
 use super::Filters;
@@ -13,6 +13,7 @@ use crate::coordinator::{Due, OldVersions, Proposal};
 use crate::key::{self, Kind};
 use crate::maintenance::Maintenance;
 use crate::message::Refusal;
+use crate::node::calendar::TrustedTime;
 use crate::{Error, ObjectInfo, pieces};
 
 /// The most versions that one claim deletes. It must also fit in a window, at so many bytes for each.
@@ -28,8 +29,7 @@ pub(super) struct Search<'a> {
     bucket: BucketId,
     revision: LifecycleRevision,
     rules: Vec<&'a LifecycleRule>,
-    now_ms: u64,
-    day: Day,
+    now: TrustedTime,
     /// `None` at the end.
     cursor: Option<Cursor>,
     name: Option<Name<'a>>,
@@ -57,7 +57,7 @@ impl<'a> Search<'a> {
         disk: &'a Maintenance,
         (bucket, revision): (&'a Arc<Bucket>, LifecycleRevision),
         filters: Filters,
-        now_ms: u64,
+        now: TrustedTime,
     ) -> Self {
         let rules = Vec::from_iter(filters.rules_of(bucket));
         let prefixes = BTreeSet::from_iter(rules.iter().map(|it| it.filter.prefix()));
@@ -71,8 +71,7 @@ impl<'a> Search<'a> {
             bucket: bucket.id,
             revision,
             rules,
-            now_ms,
-            day: disk.node.config.lifecycle_day,
+            now,
             cursor: Some(Cursor::new(disk.node.map(), disk.replica.disk, names)),
             name: None,
             found: Vec::new(),
@@ -124,7 +123,7 @@ impl<'a> Search<'a> {
 
     async fn judge_noncurrent(&mut self, name: &mut Name<'a>, version: ObjectInfo) {
         let since_ms = name.old.beneath.attributes.modified_ms.max(version.attributes.modified_ms);
-        let (kept, day) = (name.kept, self.day);
+        let (kept, day) = (name.kept, self.now.day());
         match self.rule_for(name, &version, |it| it.noncurrent_due_ms(since_ms, kept, day)).await {
             Some(rule) => {
                 let most = CLAIM_VERSIONS.min(self.disk.node.config.window_bytes / REMOVAL_BYTES);
@@ -133,6 +132,7 @@ impl<'a> Search<'a> {
                 }
                 let needed = rule.noncurrent.map_or(0, |it| it.newer_versions);
                 name.old.newer_versions = name.old.newer_versions.max(needed);
+                name.old.days = name.old.days.max(rule.noncurrent.map_or(0, |it| it.days));
                 name.old.versions.push(version);
             }
             None => {
@@ -144,7 +144,7 @@ impl<'a> Search<'a> {
 
     /// Comes after the name's other versions.
     async fn judge_current(&mut self, mut name: Name<'a>) {
-        let (current, day) = (name.current, self.day);
+        let (current, day) = (name.current, self.now.day());
         let due_ms = |it: &LifecycleRule| match current.is_marker() {
             true => it.lone_marker_due_ms(current.attributes.modified_ms, day),
             false => it.object_due_ms(current.attributes.modified_ms, day),
@@ -166,7 +166,8 @@ impl<'a> Search<'a> {
     }
 
     fn propose(&mut self, name: &Name, due: Due) {
-        let proposal = Proposal { null: name.null.clone(), rules: self.revision, due };
+        let proposal =
+            Proposal { null: name.null.clone(), rules: self.revision, now: self.now, due };
         self.found_writes += proposal.writes();
         self.found.push(proposal);
     }
@@ -178,9 +179,10 @@ impl<'a> Search<'a> {
         version: &ObjectInfo,
         due_ms: impl Fn(&LifecycleRule) -> Option<u64>,
     ) -> Option<&'a LifecycleRule> {
-        let now_ms = self.now_ms;
+        let now = self.now;
         let is_due = |it: &LifecycleRule| {
-            it.filter.admits_size(version.size_bytes) && due_ms(it).is_some_and(|it| it <= now_ms)
+            it.filter.admits_size(version.size_bytes)
+                && due_ms(it).is_some_and(|it| now.has_reached(it))
         };
         let first = *name.rules.iter().find(|it| is_due(it))?;
         if first.filter.tags.is_empty() {
@@ -208,5 +210,5 @@ impl<'a> Search<'a> {
 }
 
 fn nothing_beneath(beneath: ObjectInfo) -> OldVersions {
-    OldVersions { beneath, versions: Vec::new(), newer_versions: 0, with_marker: false }
+    OldVersions { beneath, versions: Vec::new(), days: 0, newer_versions: 0, with_marker: false }
 }
