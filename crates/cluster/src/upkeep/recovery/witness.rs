@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_map::{DiskId, Map, PartitionId};
 use cairn_store::{Handle, Key, Stat};
 
-use crate::floors::Floors;
+use crate::floors::{Floors, whole_of};
 use crate::key;
 use crate::message::{Answer, Listing, Op, Question, Slices};
 use crate::upkeep::Host;
@@ -35,13 +35,20 @@ impl Host {
         if failed.is_empty() {
             return Ok(failed);
         }
+        let mut witnesses = BTreeSet::new();
         for (heir, partitions) in self.find_heirs(disk, store, map, floors).await? {
             let floors = floors.within(map, |id| partitions.contains(&id));
             if !partitions.is_empty() && self.appoint(heir, store, map, floors).await.is_some() {
                 tracing::info!(path = "floor-passed-on", "{heir} knows the floors of {disk}");
                 failed.retain(|id| !partitions.contains(id));
+                witnesses.extend(partitions.into_iter().map(|id| (id, heir)));
             }
         }
+        // A member that has once left takes no note of a presumed floor, so one heir is not enough.
+        let presumed = floors.floors.keys().filter(|it| floors.presumed.contains(it));
+        failed.extend(presumed.map(|&piece| whole_of(map, piece)).filter(|&id| {
+            live_members(map, id).into_iter().any(|it| !witnesses.contains(&(id, it)))
+        }));
         Ok(failed)
     }
 
