@@ -187,3 +187,20 @@ Only the first three entries were measured with the present rules for safety, or
 | [Attacking saved digests, regained votes and batches](attacking-saved-digests-and-regained-votes.md) | No answer was wrong. A controller that heard no peer ended no maintenance, which is fixed. |
 | [Reading the late changes](reading-the-late-changes.md) | Typed notes, the shared flush, the last fixes and the changed tests were read, and not run. No defect was found. |
 | [Usage and quotas](usage-and-quotas.md) | Disks count beside their digests, one member answers for each partition, and the map hears only of crossings. |
+
+## Fixes after 0.2.0
+
+| Entry | Decision |
+|---|---|
+| [What waits from 7bd63bcb](what-waits-from-7bd63bcb.md) | Its fixes are taken over. Its features and speed work stay in that commit. |
+| [What a client is told](what-a-client-is-told.md) | A late error is never a whole answer, and a balancer repeats no write. |
+| [What can be read is in force](what-can-be-read-is-in-force.md) | Readers of a setting finish its barrier, and taking a right away fences. |
+| [One source of time](one-source-of-time.md) | Each node saves a count of the time, which alone may destroy by age or end a lock. |
+| [When a version stops being current](when-a-version-stops-being-current.md) | Disks note what arrives late. |
+| [Pinning the null version](pinning-the-null-version.md) | One that is written again keeps its place. |
+| [Reads that disagree](reads-that-disagree.md) | Garbage collection waits, and moves a bad block only after twelve equal answers. |
+| [A failed put without a quorum](a-failed-put-without-a-quorum.md) | The hand-over goes by the marks. One case is open. |
+| [Putting an export back](putting-an-export-back.md) | An export has the whole object, and a command restores it. |
+| [Room at 85% full](room-at-85-percent.md) | Shared chunks count once, and puts go on without a nearly full disk. |
+| [Recounting digests](recounting-digests.md) | Each scrub counts them again. |
+| [A batch shares its thread](a-batch-shares-its-thread.md) | Its names are matched with a policy in slices. |
