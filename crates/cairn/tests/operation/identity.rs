@@ -201,3 +201,22 @@ fn a_clone_that_advertises_the_address_of_its_original_loses_no_disk() {
     cluster.wait_until_whole();
     assert_eq!(present_identity(&cluster), before);
 }
+
+/// The shipped unit starts the old machine's node again and again, so one start meets such an absence.
+#[test]
+#[should_panic(expected = "the clone took over")]
+fn known_issue_a_replaced_machine_takes_the_name_of_a_node_that_the_timer_has_given_up() {
+    let mut cluster = Cluster::dev(&["--disks", "1", "--set", "cluster.rebuild_after=6s"]);
+    cluster.s3(1, "photos").create_bucket().unwrap();
+    let old = copy_first_node(&cluster, "replaced", true);
+    cluster.s3(1, "photos").put("key", b"since the copy").unwrap();
+    cluster.end(0, Signal::TERM);
+    let second = cluster.config_path(1);
+    eventually("it to be given up", || {
+        let status = cairn().args(["admin", "status", "--config"]).arg(&second).output().unwrap();
+        let status = String::from_utf8_lossy(&status.stdout).into_owned();
+        status.contains("given-up").then_some(()).ok_or(status)
+    });
+    let _old = start(&old);
+    expect_refusal(&cluster, &old, "cairn admin give-up n1");
+}

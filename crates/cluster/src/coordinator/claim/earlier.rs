@@ -10,6 +10,7 @@ use super::{Claim, Expiry, Proposer, Write};
 use crate::coordinator::failed_writes::Sought;
 use crate::coordinator::quorum_read::{Finding, Goal};
 use crate::counters::Event;
+use crate::floors::may_be_below_forgotten_floor;
 use crate::message::{Refusal, Source};
 use crate::{Error, ObjectInfo, VersionId, key};
 
@@ -108,12 +109,14 @@ impl Proposer<'_> {
         Ok(self.coordinator.stat(&upload, true).await?.map(|record| (upload, record)))
     }
 
-    /// A claim from before a rebuild may have been finished, and its value deleted. A witness to that
+    /// A claim below a forgotten floor may have been finished, and its value deleted. A witness to that
     /// need not have seen the claim until the doubt is accepted, and could not dispute a new commit.
     fn may_yet_be_disputed(&self, claim: &Claim) -> Result<bool, Error> {
         let (route, map) = (self.coordinator.node.route(self.key)?, self.coordinator.node.map());
-        let rebuilt_at = map.rebuilt_at();
-        let is_old = claim.write.as_ref().is_some_and(|it| it.version.born_in() < rebuilt_at.0);
+        let is_old = claim
+            .write
+            .as_ref()
+            .is_some_and(|it| may_be_below_forgotten_floor(&map, self.key, it.version));
         // Not a bucket's own doubt, which never ends. All in it is read as possibly stale anyway.
         let awaits_operator = map.partition(route.partition).is_some_and(|it| it.doubt.is_some());
         Ok(is_old && route.doubt.is_some() && awaits_operator)
