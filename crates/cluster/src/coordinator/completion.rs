@@ -9,6 +9,7 @@ use bytes::Bytes;
 use cairn_map::Bucket;
 use cairn_store::{Attributes, Key, Version};
 
+use super::address::Address;
 use super::claim::{Claim, Ending, Proposer, Replaced, Write};
 use super::quorum_read::Goal;
 use super::reserve::Author;
@@ -31,7 +32,8 @@ impl Coordinator {
         metadata: impl Fn(Vec<u64>) -> Bytes,
     ) -> Result<ObjectInfo, Error> {
         let key = key::object(bucket, name)?;
-        self.complete(key, id, parts, etag, metadata, None).await.map_err(unconditional)
+        let complete = self.complete(key, id, parts, etag, metadata, None);
+        Address::of(bucket).confine(self.node.clone(), complete).await.map_err(unconditional)
     }
 
     /// The same, if `condition` holds of the object that it replaces. If not, the upload stays open.
@@ -46,7 +48,9 @@ impl Coordinator {
         metadata: impl Fn(Vec<u64>) -> Bytes,
         condition: &Condition<'_>,
     ) -> Result<ObjectInfo, Error> {
-        self.complete(key::object(bucket, name)?, id, parts, etag, metadata, Some(condition)).await
+        let key = key::object(bucket, name)?;
+        let complete = self.complete(key, id, parts, etag, metadata, Some(condition));
+        Address::of(bucket).confine(self.node.clone(), complete).await
     }
 
     /// Ends an upload, and frees its parts.

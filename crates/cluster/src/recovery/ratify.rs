@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{Change, Map, NodeId, Presence, VoterRole};
+use cairn_map::{BucketId, Change, Epoch, Map, NodeId, Presence, VoterRole};
 use futures::{FutureExt, StreamExt};
 
 use crate::message::Request;
@@ -21,6 +21,18 @@ impl RestoreGuard {
             self.reshape_once(change.clone()).await?;
         }
         self.reshape_once(change).await
+    }
+
+    /// Ends a `closing`, unless it has ended already. This node's map then says how it did.
+    pub(crate) async fn reopen_bucket(
+        &self,
+        bucket: BucketId,
+        closing: Epoch,
+    ) -> Result<(), ProposeError> {
+        match self.reshape(Change::ReopenBucket { bucket, closing }).await {
+            Ok(_) | Err(ProposeError::Refused(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     async fn reshape_once(&self, change: Change) -> Result<Arc<Map>, ProposeError> {

@@ -14,10 +14,10 @@ use futures::future::select;
 use crate::stage::*;
 
 /// The simulator's clients and oracle use another bucket, which must stay.
-const BUCKET: &str = "doomed";
+pub const BUCKET: &str = "doomed";
 
 #[derive(Debug, Clone, Copy)]
-enum Request {
+pub enum Request {
     Create,
     Put,
     Delete,
@@ -47,7 +47,7 @@ impl Request {
     }
 }
 
-async fn ask(stage: &Stage, through: NodeId, request: Request) -> Result<(), Error> {
+pub async fn ask(stage: &Stage, through: NodeId, request: Request) -> Result<(), Error> {
     let machine = stage.machine(through);
     let answer = machine.perform(move |host| request.send_to(host.coordinator().clone())).await;
     answer.unwrap_or(Err(Error::Unavailable))

@@ -98,7 +98,7 @@ async fn expect(stage: &Stage, bucket: &Bucket) -> Played {
     }
 }
 
-async fn propose(stage: &Stage, change: Change) -> Epoch {
+pub async fn propose(stage: &Stage, change: Change) -> Epoch {
     let writer = stage.machine(WRITER);
     let made = writer.perform(async |host| host.node().propose(change).await).await;
     made.expect("it runs").expect("the registry is well").epoch()

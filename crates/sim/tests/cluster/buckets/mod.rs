@@ -3,5 +3,6 @@
 pub mod bucket_removal;
 pub mod bucket_settings;
 pub mod catalogs;
+mod removal_races;
 pub mod returning_buckets;
 pub mod usage;
