@@ -108,8 +108,7 @@ fn a_put_from_before_a_removal_writes_nothing_into_the_bucket_that_has_come_back
 
 /// C has missed a delete, and a later put of that key fails on A. Neither has copied anything.
 #[test]
-#[should_panic(expected = "all say: its removal was undone")]
-fn known_issue_a_missed_delete_and_a_failed_put_of_one_key_bring_a_removed_bucket_back() {
+fn a_missed_delete_and_a_failed_put_of_one_key_do_not_bring_a_removed_bucket_back() {
     holds(async |stage| {
         let bucket = create(&stage).await;
         assert_eq!(ask(&stage, READER, Request::Put).await, Ok(()));
