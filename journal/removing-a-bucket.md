@@ -27,3 +27,17 @@ A put fails after reaching A. The remover hears from B and C, and finds the buck
 
 That last sentence is true of one history of the map. After a restore from a backup, a paused remover could make its removal in a second history, and have that ratified. So a reopening
 is now a change of shape, and the bucket takes requests again only once it is ratified. This was reasoned, and [a scene checks the wait](bugs/three-fixes-had-no-test.md).
+
+## A failed put on two members
+
+A copy that nobody reads went unguarded. It put a failed put on two members of a removed bucket, and [the sweep brought the bucket back](bugs/a-failed-put-brings-a-removed-bucket-back.md). Only the last option was built.
+
+| | Why not |
+|---|---|
+| The sweep passes over values born before the closing | Machines that are turned back with their memory acknowledge puts in just those epochs. It would erase them. |
+| The remover asks for no read repair, or waits for it | Rounds and other clients' reads copy too. |
+| Disks refuse copies into a closed bucket | A remover that dies would stop reads and healing. |
+| **A disk reopens the bucket before it copies a value** | Chosen. It needs no new message or rule of the map, and can only keep a bucket. |
+
+I guessed that a move would still get past this, and could not stage it: while a disk joins, the remover needs a quorum with that one too. A missed delete beside a failed put did get past it, with no copy at all.
+To take the newest of three entries in every read of a closed bucket would end that, but any failed put that has rotted could then hold up a removal. So that is done only if two members have values.
