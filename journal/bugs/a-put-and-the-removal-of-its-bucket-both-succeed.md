@@ -17,3 +17,6 @@ Their answers are right for the old name, where the key is absent and the upload
 `a_put_from_before_a_removal_writes_nothing_into_the_bucket_that_has_come_back`. Both failed without the fix. Only the plain put has a scene.
 
 **Cost.** Two small allocations and a few looks at the node's map for each write. No call, format or message is added.
+
+**Two scenes relied on the bug.** `a_bucket_that_has_come_back_in_doubt_keeps_what_is_put_into_it` and `a_removed_bucket_that_has_come_back_in_doubt_can_be_emptied_of_versions_and_removed`
+put into the bucket as they had found it before its removal. They now look it up again, as a request to its new name does. Their assertions are the same.

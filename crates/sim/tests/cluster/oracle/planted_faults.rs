@@ -343,6 +343,8 @@ fn a_bucket_that_has_come_back_in_doubt_keeps_what_is_put_into_it() {
         stage.order(REBUILD).await?;
         stage.until_whole().await?;
         assert!(stage.map().bucket(bucket.id).is_some_and(|it| it.in_doubt));
+        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
+        let client = client.in_bucket(back);
         until_nothing(async || Some(client.put(KEY, 100).await.err()?.to_string())).await?;
         stage.until_whole().await?;
         let _no_repair = stage.cut(A, [B, C]);

@@ -43,6 +43,8 @@ fn a_removed_bucket_that_has_come_back_in_doubt_can_be_emptied_of_versions_and_r
         until("it is back in doubt", is_back).await?;
         stage.until_whole().await?;
 
+        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
+        let client = client.in_bucket(back);
         client.put(KEY, 100).await.expect("all is well");
         assert_eq!(client.remove_bucket().await, Err(Error::BucketNotEmpty));
         let id = client.known_ids(KEY)[0];
