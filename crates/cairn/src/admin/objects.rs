@@ -11,15 +11,18 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
-use cairn_cluster::{Address, ByteRange, Error, ListQuery, ListedVersion};
-use cairn_map::Versioning;
-use futures::StreamExt;
+use bytes::Bytes;
+use cairn_cluster::{
+    Address, ByteRange, Coordinator, Error, ListQuery, ListedVersion, Put, Sender,
+};
+use cairn_map::{Bucket, Versioning};
+use futures::{Stream, StreamExt};
 use md5::{Digest, Md5};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::api::ObjectName;
+use super::api::{ObjectName, VersionName};
 use super::tickets::{Ticket, Tickets};
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
@@ -69,14 +72,6 @@ struct Listed {
     link: String,
 }
 
-/// An object, or one of its versions.
-#[derive(Deserialize)]
-struct VersionName {
-    bucket: String,
-    key: String,
-    version: Option<String>,
-}
-
 #[derive(Serialize)]
 struct History {
     versions: Vec<Version>,
@@ -96,7 +91,7 @@ fn address<'a>(name: &'a str, version: Option<&str>) -> Answer<Address<'a>> {
     Ok(Address { name, version_id: version.map(str::parse).transpose().map_err(refused)? })
 }
 
-fn refused(error: Error) -> (StatusCode, String) {
+pub(super) fn refused(error: Error) -> (StatusCode, String) {
     let status = match error {
         Error::NoSuchBucket
         | Error::NoSuchKey
@@ -104,7 +99,10 @@ fn refused(error: Error) -> (StatusCode, String) {
         | Error::DeleteMarker { .. } => StatusCode::NOT_FOUND,
         Error::KeyTooLong | Error::InvalidVersionId | Error::LostMarker => StatusCode::BAD_REQUEST,
         Error::ConditionFailed { .. } => {
-            return (StatusCode::PRECONDITION_FAILED, "an object of that name exists\n".into());
+            return (
+                StatusCode::PRECONDITION_FAILED,
+                "an object of that name exists, or has changed meanwhile\n".into(),
+            );
         }
         _ => StatusCode::SERVICE_UNAVAILABLE,
     };
@@ -127,10 +125,13 @@ async fn list(
         modified_ms: info.attributes.modified_ms,
         key,
     });
-    let versioning = match bucket.settings.versioning {
-        Versioning::Off => "off",
-        Versioning::Enabled => "enabled",
-        Versioning::Suspended => "suspended",
+    let in_force = coordinator.bucket_in_force(bucket.id).await;
+    let versioning = match in_force.map(|it| it.settings.versioning) {
+        Ok(Versioning::Off) => "off",
+        Ok(Versioning::Enabled) => "enabled",
+        Ok(Versioning::Suspended) => "suspended",
+        // A lone survivor can still list.
+        Err(_) => "unknown",
     };
     Ok(Json(Contents {
         versioning,
@@ -140,24 +141,35 @@ async fn list(
     }))
 }
 
-/// Newest first, from after the version that is named.
 async fn versions(State(daemon): Shared, Query(name): Query<VersionName>) -> Answer<Json<History>> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
-    let after_id = address(&name.key, name.version.as_deref())?.version_id;
-    let (prefix, after) = (name.key.clone(), after_id.map(|_| name.key.clone()));
-    let query = ListQuery { prefix, after, limit: PAGE_ENTRIES, ..ListQuery::default() };
-    let page = coordinator.list_versions(&bucket, &query, after_id).await.map_err(refused)?;
-    let own = page.entries.into_iter().take_while(|(key, _)| *key == name.key);
-    let versions = Vec::from_iter(own.map(|(_, ListedVersion { info, is_latest })| Version {
+    let (listed, next) = versions_of(coordinator, &bucket, &name).await?;
+    let versions = listed.into_iter().map(|ListedVersion { info, is_latest }| Version {
         version: info.version_id.to_string(),
         size_bytes: info.size_bytes,
         modified_ms: info.attributes.modified_ms,
         is_marker: info.is_marker(),
         is_latest,
-    }));
-    let last = versions.last().filter(|_| page.next == Some(name.key));
-    Ok(Json(History { next: last.map(|it| it.version.clone()), versions }))
+    });
+    Ok(Json(History { versions: versions.collect(), next }))
+}
+
+/// Newest first, from after the version that is named. If there are more, it gives the last one's id too.
+pub(super) async fn versions_of(
+    coordinator: &Arc<Coordinator>,
+    bucket: &Bucket,
+    name: &VersionName,
+) -> Answer<(Vec<ListedVersion>, Option<String>)> {
+    let after_id = address(&name.key, name.version.as_deref())?.version_id;
+    let (prefix, after) = (name.key.clone(), after_id.map(|_| name.key.clone()));
+    let query = ListQuery { prefix, after, limit: PAGE_ENTRIES, ..ListQuery::default() };
+    let page = coordinator.list_versions(bucket, &query, after_id).await.map_err(refused)?;
+    let own = page.entries.into_iter().take_while(|(key, _)| *key == name.key);
+    let versions = Vec::from_iter(own.map(|(_, version)| version));
+    let last = versions.last().filter(|_| page.next.as_ref() == Some(&name.key));
+    let next = last.map(|it| it.info.version_id.to_string());
+    Ok((versions, next))
 }
 
 /// A link to an object that exists.
@@ -176,11 +188,73 @@ async fn link(
     }
 }
 
-async fn delete(State(daemon): Shared, Query(name): Query<ObjectName>) -> Answer<()> {
+#[derive(Deserialize)]
+struct Promise {
+    /// Whether the operator was told that the delete can be undone.
+    #[serde(default)]
+    keep_versions: bool,
+}
+
+async fn delete(
+    State(daemon): Shared,
+    Query(name): Query<ObjectName>,
+    Query(promise): Query<Promise>,
+) -> Answer<()> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
     tracing::info!(?name, "an operator deletes an object");
-    coordinator.delete(&bucket, &name.key).await.map(drop).map_err(refused)
+    let delete = coordinator.delete(&bucket, &name.key);
+    write(coordinator, &bucket, promise.keep_versions, delete).await.map(drop)
+}
+
+/// Carries out a put or a delete. If it is to `keep_versions`, it acts only while versioning is enabled.
+pub(super) async fn write<T>(
+    coordinator: &Arc<Coordinator>,
+    bucket: &Bucket,
+    keep_versions: bool,
+    write: impl Future<Output = Result<T, Error>>,
+) -> Answer<T> {
+    let (node, id, changes) = (coordinator.node().clone(), bucket.id, bucket.mode_changes);
+    let is_wanted = move || {
+        let mode = node.peek_map().bucket(id).map(|it| (it.settings.versioning, it.mode_changes));
+        !keep_versions || mode == Some((Versioning::Enabled, changes))
+    };
+    match Sender::only_while(is_wanted.clone()).scope(write).await {
+        Err(_) if !is_wanted() => {
+            let why = "the bucket's versioning has changed, so this was stopped before it destroyed \
+                       anything; begin again\n";
+            Err((StatusCode::PRECONDITION_FAILED, why.into()))
+        }
+        outcome => outcome.map_err(refused),
+    }
+}
+
+/// Gives `put` the rest of a request's body, and shows each piece to `digest`.
+pub(super) async fn receive(
+    daemon: &Daemon,
+    bucket: &Bucket,
+    mut pieces: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
+    put: &mut Put,
+    mut digest: impl FnMut(&[u8]),
+) -> Answer<()> {
+    if bucket.has_reached_quota() {
+        let why = "the bucket has reached its quota; delete objects, or raise it\n";
+        return Err((StatusCode::FORBIDDEN, why.into()));
+    }
+    while let Some(piece) = next_piece(daemon, &mut pieces).await? {
+        digest(&piece);
+        put.write(piece).await.map_err(refused)?;
+    }
+    Ok(())
+}
+
+pub(super) async fn next_piece(
+    daemon: &Daemon,
+    pieces: &mut (impl Stream<Item = Result<Bytes, axum::Error>> + Unpin),
+) -> Answer<Option<Bytes>> {
+    let stalled = |_| (StatusCode::REQUEST_TIMEOUT, "the upload stopped coming\n".into());
+    let piece = timeout(daemon.limits().stall, pieces.next()).await.map_err(stalled)?;
+    piece.transpose().map_err(|error| unavailable(error.into()))
 }
 
 async fn upload(
@@ -191,23 +265,12 @@ async fn upload(
 ) -> Answer<()> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
-    if bucket.has_reached_quota() {
-        let why = "the bucket has reached its quota; delete objects, or raise it\n";
-        return Err((StatusCode::FORBIDDEN, why.into()));
-    }
     let size_bytes =
         headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     let size_bytes =
         size_bytes.ok_or((StatusCode::LENGTH_REQUIRED, "say how long it is\n".into()))?;
     let (mut put, mut digest) = (coordinator.put(&bucket, &name.key, size_bytes), Md5::new());
-    let mut pieces = body.into_data_stream();
-    let stalled = |_| (StatusCode::REQUEST_TIMEOUT, "the upload stopped coming\n".into());
-    let stall = daemon.limits().stall;
-    while let Some(piece) = timeout(stall, pieces.next()).await.map_err(stalled)? {
-        let piece = piece.map_err(|error| unavailable(error.into()))?;
-        digest.update(&piece);
-        put.write(piece).await.map_err(refused)?;
-    }
+    receive(&daemon, &bucket, body.into_data_stream(), &mut put, |it| digest.update(it)).await?;
     let metadata =
         headers.get(header::CONTENT_TYPE).map(cairn_s3::of_content_type).unwrap_or_default();
     let etag = digest.finalize().into();

@@ -21,9 +21,7 @@ impl Operations {
         &self,
         request: S3Request<GetBucketVersioningInput>,
     ) -> Answer<GetBucketVersioningOutput> {
-        let map = self.coordinator.current_map().await.or_s3_error()?;
-        let bucket = map.bucket(permit(&request.extensions).bucket().id);
-        let status = match bucket.ok_or(Error::NoSuchBucket).or_s3_error()?.settings.versioning {
+        let status = match self.settings(permit(&request.extensions)).await?.versioning {
             Versioning::Off => None,
             Versioning::Enabled => Some(BucketVersioningStatus::ENABLED),
             Versioning::Suspended => Some(BucketVersioningStatus::SUSPENDED),
@@ -117,6 +115,14 @@ impl Operations {
         };
         let outcome = Sender::only_while(is_unversioned.clone()).scope(Box::pin(change)).await;
         if outcome.is_ok() || is_unversioned() { outcome } else { Err(Error::Unavailable) }
+    }
+
+    /// The sender in whose scope a write fails if it meets another mode than `bucket` was admitted in.
+    pub(super) fn in_the_mode_of(&self, bucket: &Bucket) -> Sender {
+        let (coordinator, id, changes) = (self.coordinator.clone(), bucket.id, bucket.mode_changes);
+        Sender::only_while(move || {
+            coordinator.node().peek_map().bucket(id).is_none_or(|it| it.mode_changes == changes)
+        })
     }
 
     /// The sender in whose scope `name` may be written or deleted. In a suspended bucket that replaces

@@ -16,6 +16,7 @@ use crate::coordinator::completion::unconditional;
 use crate::coordinator::conditional::next_step;
 use crate::coordinator::get::{Subject, shown};
 use crate::coordinator::tags::propose;
+use crate::extension::ObjectExtension;
 use crate::{
     Address, Bypass, ByteRange, Coordinator, Error, LockChange, Object, ObjectInfo, ObjectLock,
     Protection, Retention, VersionId, key,
@@ -25,7 +26,7 @@ impl Coordinator {
     /// Fails unless the bucket's versions can be locked. Once they can, that never changes.
     pub async fn require_bucket_lock(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Error> {
         let find = |map: &Map| {
-            let bucket = map.bucket(bucket.id).ok_or(Error::NoSuchBucket)?;
+            let bucket = Self::bucket_in(map, bucket.id)?;
             bucket.settings.lock.map(drop).ok_or(Error::NoBucketLock)
         };
         self.look_up(find).await?
@@ -76,7 +77,7 @@ impl Coordinator {
         let register = key::register(&null, info.version_id);
         let body = self.link_if_room(&register, &info, metadata.len()).await?;
         // With the same `tags_id`, it inherits tags that an earlier release kept apart.
-        let attributes = Attributes { extension: lock.into(), ..info.attributes };
+        let attributes = ObjectExtension::change(info.attributes, |it| it.lock = lock);
         let locked = ObjectInfo { version: next_step(info.version), attributes, ..info };
         propose(proposer, locked, metadata, body).await.map_err(unconditional)
     }
@@ -102,11 +103,8 @@ impl Coordinator {
     ) -> Result<(), Error> {
         let binds = |it: &Retention| it.mode == RetentionMode::Compliance || !bypass.governance;
         let Some(retention) = retention.filter(binds) else { return Ok(()) };
-        let now_ms = match self.obeys(Rule::RetentionByClusterTime) {
-            true => Box::pin(self.node.cluster_time()).await?.earliest_ms,
-            false => self.node.env.runtime.wall_ms(),
-        };
+        let now = Box::pin(self.node.trusted_time()).await?;
         let refusal = Error::Locked(Protection::Retention(retention));
-        (now_ms >= retention.until_ms).then_some(()).ok_or(refusal)
+        now.has_reached(retention.until_ms).then_some(()).ok_or(refusal)
     }
 }
