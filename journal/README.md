@@ -204,3 +204,5 @@ Only the first three entries were measured with the present rules for safety, or
 | [Room at 85% full](room-at-85-percent.md) | Shared chunks count once, and puts go on without a nearly full disk. |
 | [Recounting digests](recounting-digests.md) | Each scrub counts them again. |
 | [A batch shares its thread](a-batch-shares-its-thread.md) | Its names are matched with a policy in slices. |
+| [Reading the changed checks](reading-the-changed-checks.md) | Three were tightened, and one proof does not stand. |
+| [What the first fixes cost](what-the-first-fixes-cost.md) | 2 to 3% of processor time. |

@@ -60,3 +60,5 @@ Choose the same changes of the map in all three, and let A's last report be from
 Runs 1 and 2 leave only an error. In run 3, P1 and P6 forbid it: one node lost power, and was then upgraded. So no answer is right in all three, and Cairn keeps the promises of the run with no restore.
 
 An error for disks whose clean stop is not in the map was weighed, and not built. It would close every disk of 0.1.0 that was killed before its upgrade. Nobody else has checked this proof.
+
+[A second reading](reading-the-changed-checks.md) found that it does not cover the test's run, and names a fix to try. The bug stays open.

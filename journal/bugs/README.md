@@ -80,6 +80,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Our nginx file sends a write again when its node dies](nginx-repeats-a-write.md) | fixed |
 | [One node's setting deletes objects and uploads early](one-nodes-setting-deletes-early.md) | fixed |
 | [The console says that versions are kept, and destroys the only one](the-console-promises-versions-and-destroys-one.md) | fixed |
+| [A put and the removal of its bucket both succeed](a-put-and-the-removal-of-its-bucket-both-succeed.md) | fixed |
 
 ## Wrong answers
 
@@ -144,6 +145,10 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`locate` says that no disk has an object of a versioned bucket](locate-ignores-versions.md) | fixed |
 | [`safe-to-stop` approves a stop after which every put fails](safe-to-stop-ignores-cuts-and-a-full-registry.md) | fixed |
 | [`setup` misreads addresses and zones, and replaces missing secrets](setup-misreads-its-input.md) | fixed |
+| [A put that races the removal of its bucket brings the bucket back](a-failed-put-brings-a-removed-bucket-back.md) | fixed |
+| [A presumed floor counts as passed on though no member has noted it](a-presumed-floor-is-passed-to-nobody.md) | **partly fixed** |
+| [A retired disk brings deleted objects back once a partition has lost all its settled members](a-retired-disk-undoes-deletes.md) | fixed |
+| [One old disk brings a removed bucket back](one-old-disk-brings-a-removed-bucket-back.md) | **open** |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -236,6 +241,10 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [One voter that missed a vote makes a put wait for a second](one-voter-makes-a-put-wait-a-second.md) | fixed |
 | [Puts fail while a nearly full disk is away, though the other two have room](puts-fail-while-a-nearly-full-disk-is-away.md) | fixed |
 | [Short ranged gets make the memory cache take many times `cache_size`](ranged-gets-overfill-the-memory-cache.md) | fixed |
+| [A replaced machine takes its name back while its successor is away](a-replaced-machine-takes-its-name-back.md) | **open** |
+| [Bad sectors in free space keep a disk from opening after a crash](a-scratch-in-free-space-closes-the-disk.md) | fixed |
+| [A running node whose disk has died counts against the majority](an-emptied-node-counts-as-away.md) | fixed |
+| [A new cluster does not serve if `first_nodes` is half of the listed nodes or fewer](too-few-first-nodes.md) | **open** |
 
 ## Security
 

@@ -11,6 +11,8 @@ Kind: hang or crash. Status: fixed. Found by: the review of commit fa590a3d.
 
 **Elsewhere.** Where most members do show their processes and too few of those are on record, a new run still begins without the rest. To wait for them would make a restart with one dead member hang.
 
-**Test.** `a_request_for_metrics_that_fails_is_no_restart`.
+A tester of this fix listed three of five members, and killed one of those. A node that restarted then waited for it for ever. One that cannot be reached is now waited for only if all are listed.
+
+**Tests.** `a_request_for_metrics_that_fails_is_no_restart`, `a_client_that_lists_a_bare_majority_does_not_wait_for_one_of_them_that_is_dead`.
 
 **Cost.** If etcd's `/metrics` is moved to another port and the old one just hangs up, a node that starts waits until `registry.etcd_metrics` is set. Before, it waited for all other nodes.

@@ -18,3 +18,8 @@ before each commit and before the answer, for a copy's source too. A node that i
 
 **Cost.** Each request makes two more allocations and compares an epoch, with no further call. Taking a right away calls every disk, gets an error while a partition has no quorum (it is made all the same), and like any fence may fail conditional writes and completions that meet it.
 A write gets 503 if its key loses any right on its bucket meanwhile, even one that it did not need. A node that has given out its map keeps one encoded copy.
+
+## A second look
+
+A tester of this fix cut three of five nodes off. `revoke-key` failed, but its error said "the change is in force" while those nodes still honoured the key. It now says that they may.
+`cairn admin keys` still shows the asked node's own map, and so leaves out a key whose revocation has not been acknowledged.

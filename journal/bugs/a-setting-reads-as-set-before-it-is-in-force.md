@@ -18,3 +18,7 @@ The sweep already judges an upload's rule again under its ballot. `cairn admin s
 
 **Cost.** A node's first read after such a change, or after its start, calls every node and every disk once. Readers share that, and later ones make no such call. While some partition has no quorum that first read gets 503, and the console promises nothing.
 Buckets that never had such a setting are spared. Reads of tags, CORS rules and ACLs read the registry once more.
+
+## A second look
+
+A tester of this fix found that a repeated CreateBucket, which some clients send before each upload, got 503 while any partition had no quorum. It now waits for the barrier only if it asks for a lock.

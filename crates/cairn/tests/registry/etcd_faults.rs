@@ -400,3 +400,13 @@ async fn an_etcd_that_is_recovered_onto_one_member_begins_a_run_that_outlasts_it
     let starting = client(&etcd);
     assert_eq!(patiently(async || starting.check_run().await).await.0, Ok(run));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_client_that_lists_a_bare_majority_does_not_wait_for_one_of_them_that_is_dead() {
+    let mut etcd = EtcdCluster::start();
+    founded(&*client(&etcd)).await;
+    etcd.kill(1);
+    let endpoints = etcd.endpoints()[..2].to_vec();
+    let registry = Etcd::new(&EtcdConfig { endpoints, ..etcd.config("/cairn") }).unwrap();
+    assert!(!patiently(async || registry.check_run().await).await.0.unwrap().is_vouched);
+}

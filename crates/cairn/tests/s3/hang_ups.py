@@ -65,8 +65,7 @@ class HangUps(BucketTest):
                 self.assert_has(self.second.head_object(**self.at(key)), {"ContentType": "text/later"})
                 self.assertTrue(self.second.get_object_tagging(**self.at(key))["TagSet"])
         self.assertEqual(len(self.second.get_bucket_acl(Bucket=self.bucket)["Grants"]), 1)
-        # A batch has its errors in its body.
-        self.assertEqual(statuses, [200] + [503] * (len(lines) - 1))
+        self.assertEqual(statuses, [503] * len(lines))
         # A client that has timed out can still complete its upload.
         self.second.complete_multipart_upload(**upload, **parts)
         self.assert_holds("complete", b"abandoned")

@@ -211,7 +211,7 @@ impl Coordinator {
         asks_tripped: bool,
     ) -> Result<Room, Refusal> {
         let (disk, presence) = (route.disks[seat].disk, route.disks[seat].presence);
-        let mut answer = None;
+        let (mut answer, is_for_put) = (None, matches!(ask, Op::Room { .. }));
         let is_tripped = self.node.health.breaker(disk, Cost::Memory).is_tripped();
         if presence == Presence::Up && (asks_tripped || !is_tripped) {
             let mut asked = self.node.ask(route, seat, ask);
@@ -231,10 +231,13 @@ impl Coordinator {
             Some(Ok(Reply::Room(Room::Needless))) => Ok(Room::Needless),
             Some(Ok(Reply::Room(room))) => {
                 self.node.health.set_nearly_full(disk, room == Room::NearlyFull);
+                if is_for_put {
+                    self.node.health.set_has_refused(disk, false);
+                }
                 Ok(room)
             }
             Some(Err(Refusal::Full)) => {
-                self.node.health.note_refusal(disk);
+                self.node.health.set_has_refused(disk, true);
                 Err(Refusal::Full)
             }
             Some(Err(Refusal::TooLarge)) => Err(Refusal::TooLarge),

@@ -44,7 +44,7 @@ struct Tracker {
     answers: AtomicU32,
     /// These three are kept only for writes.
     nearly_full: AtomicBool,
-    /// It has said that it has no room, and has not had much since.
+    /// It had no room for the last put that it was asked about.
     has_refused: AtomicBool,
     busy_until_us: AtomicU64,
 }
@@ -135,8 +135,8 @@ impl DiskHealth {
         self.tracker(disk, Cost::Stream).has_refused.load(Relaxed)
     }
 
-    pub fn note_refusal(&self, disk: DiskId) {
-        self.tracker(disk, Cost::Stream).has_refused.store(true, Relaxed);
+    pub fn set_has_refused(&self, disk: DiskId, has_refused: bool) {
+        self.tracker(disk, Cost::Stream).has_refused.store(has_refused, Relaxed);
     }
 
     /// Whether the queue of `disk` has just turned a call away.

@@ -81,7 +81,9 @@ impl Operations {
                     && (!has_lock || found.settings.lock.is_some())
                     && grouping_depth.is_none_or(|depth| depth == found.grouping_depth) =>
             {
-                self.coordinator.bucket_in_force(found.id).await.or_s3_error()?;
+                if has_lock {
+                    self.coordinator.bucket_in_force(found.id).await.or_s3_error()?;
+                }
             }
             _ => drop(created.or_s3_error()?),
         }

@@ -61,7 +61,10 @@ impl Census {
     fn why_unknown(&self, recorded: &Record) -> Option<String> {
         let example = &self.failures.first().filter(|_| !self.can_tell())?.why;
         let have_shown = recorded.processes.len() > recorded.members / 2;
-        let would_tell = self.seen.len() + self.failures.len() > self.members / 2;
+        // Where not all members are listed, one that is dead must not be waited for.
+        let awaited =
+            self.failures.iter().filter(|it| it.was_reached || self.listed >= self.members);
+        let would_tell = self.seen.len() + awaited.count() > self.members / 2;
         (self.reached < self.listed.div_ceil(2) || (have_shown && would_tell)).then(|| {
             format!(
                 "most of etcd's members do not answer at /metrics ({example}), so a node that starts \

@@ -630,3 +630,18 @@ fn with_a_fourth_node_puts_go_on_while_a_full_disk_is_away_until_another_is_near
         Ok(())
     });
 }
+
+#[test]
+fn puts_go_on_without_a_nearly_full_disk_though_it_once_refused_a_long_one() {
+    holds(async |stage| {
+        leave_percent_free(&stage, [10, 10, 3]).await;
+        let long_bytes = stage.machine(C).replicas()[0].store.stats().capacity_bytes / 25;
+        let client = stage.client(WRITER);
+        client.put("first", 100).await.expect("all have room");
+        assert_eq!(client.put("long", long_bytes as _).await, Err(Error::Full));
+        client.put("before", 100).await.expect("all have room");
+        stage.machine(C).crash(Crash::Power);
+        client.put("after", 100).await.expect("only one node is away");
+        Ok(())
+    });
+}
