@@ -11,7 +11,8 @@ Users have other balancers, so each fix belongs in the node if it can be there. 
 | Interim answers (1xx) until the real status | Not every client and proxy passes over many of them. |
 | A whole `<Error>` with a date that mc cannot parse | It keeps the code, but mends only one client. |
 | Cut the connection after a whole `<Error>` | A streaming parser stops at `</Error>`, and never meets the cut. |
-| **Leave the XML open, and cut** | To a client it is a crash of the node, which it must handle anyway. A proxy that hides the cut still passes on broken XML. The code is lost. |
+| Leave the XML open, and cut | Built first. We guessed that every client handles what looks like a crash, and [two do not](bugs/a-cut-copy-misleads-the-aws-cli.md). |
+| **Leave the XML open, and end the body** | Clients fail in their parser, or see the error. Some lose the code. |
 
 A client that never reads the body is misled by all but the first.
 

@@ -4,17 +4,16 @@
 //! then say `200` and send spaces until there is a result to put after them.
 //!
 //! A client that takes a failed copy for a success may go on to delete the source, and some take any
-//! whole answer with `200` for one. So a late error is never whole: its XML is left open, and the
-//! connection is cut before the last chunk. HTTP/1.0, which proxies speak, gets no early answer: it
-//! has no chunks, so a body that is cut short would look complete.
+//! whole XML with `200` for one. So a late error's XML is left open. Its HTTP body is ended all the
+//! same: at a cut connection, AWS CLI 2 exits with 0 and JavaScript's SDK 2 hangs. HTTP/1.0, which
+//! proxies speak, gets no early answer: it has no chunks, so a crash would look like the body's end.
 
-use std::io;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use hyper::header::CONTENT_TYPE;
@@ -26,8 +25,8 @@ use crate::text;
 /// Nothing may come before it, not even a space.
 const DECLARATION: &[u8] = text::XML_DECLARATION.as_bytes();
 
-/// In place of `</Error>`. If a proxy hides the cut, clients built on Apache Arrow's `object_store`
-/// see a failure only by the word `InternalError`.
+/// In place of `</Error>`. Clients built on Apache Arrow's `object_store` see a failure only by
+/// the word `InternalError`.
 const END_OF_LATE_ERROR: &str =
     "<Note>The status 200 was sent before this error, as with an InternalError.</Note>";
 
@@ -45,34 +44,19 @@ pub async fn keep_waiting(
         let (mut work, late) = waiting?;
         Some(match timeout(pause, &mut work).await {
             Ok(response) => (ending(late(response)), None),
-            Err(_) => (piece(b" "), Some((work, late))),
+            Err(_) => (Bytes::from_static(b" "), Some((work, late))),
         })
     });
-    let frames = piece(DECLARATION).chain(rest.flatten()).map_ok(Frame::data);
+    let pieces = stream::iter([Bytes::from_static(DECLARATION)]).chain(rest);
+    let frames = pieces.map(|piece| Ok::<_, Infallible>(Frame::data(piece)));
     let mut response = HttpResponse::new(Body::http_body_unsync(StreamBody::new(frames)));
     response.headers_mut().insert(CONTENT_TYPE, text::XML_TYPE);
     response
 }
 
-type Pieces = BoxStream<'static, io::Result<Bytes>>;
-
-fn piece(bytes: &[u8]) -> Pieces {
-    stream::iter([Ok(Bytes::copy_from_slice(bytes))]).boxed()
-}
-
-fn ending(outcome: Result<Bytes, String>) -> Pieces {
-    let root = |xml: &[u8]| piece(xml.strip_prefix(DECLARATION).unwrap_or(xml));
-    let cut = stream::once(async {
-        // hyper sends what it has buffered only when the body keeps it waiting.
-        tokio::time::sleep(Duration::from_millis(1)).await;
-        Err(io::Error::other("a copy failed after its status was sent"))
-    });
-    match outcome {
-        Ok(result) => root(&result),
-        Err(error) => {
-            root(error.replace("</Error>", END_OF_LATE_ERROR).as_bytes()).chain(cut).boxed()
-        }
-    }
+fn ending(outcome: Result<Bytes, String>) -> Bytes {
+    let xml = outcome.unwrap_or_else(|error| error.replace("</Error>", END_OF_LATE_ERROR).into());
+    xml.slice_ref(xml.strip_prefix(DECLARATION).unwrap_or(&xml))
 }
 
 #[cfg(test)]

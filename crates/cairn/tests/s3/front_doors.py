@@ -23,7 +23,7 @@ import movers
 from botocore.exceptions import BotoCoreError, ClientError
 from long_copy import paused
 from support import CLUSTER, ENDPOINTS, KIB, MIB, BucketTest, client, client_without_retries, etag
-from wire import Answer, Request
+from wire import Answer, Request, Signed
 
 DOOR = os.environ["CAIRN_DOOR"]
 NODE = CLUSTER["nodes"][0]
@@ -114,6 +114,29 @@ class WithNoFault(DoorTest):
         expected = {"Metadata": metadata, "ContentDisposition": disposition, "CacheControl": "c" * 7000}
         for _ in ENDPOINTS:
             self.assert_has(door.get_object(**self.at("key"), ResponseCacheControl="c" * 7000), expected)
+
+    def test_a_body_with_no_length_needs_a_digest(self) -> None:
+        self.put("key")
+        chunked = {"Content-Length": None, "Transfer-Encoding": "chunked"}
+        spent = Request("PUT", client(DOOR).generate_presigned_url("put_object", self.at("key")), b"0\r\n\r\n", chunked)
+        self.assertEqual(spent.send().outcome, (411, "MissingContentLength"))
+        self.assertEqual(self.held("key"), b"value")
+        hashed = Signed("PUT", f"/{self.bucket}/key", b"new")
+        hashed.address, hashed.body = spent.address, b"3\r\nnew\r\n0\r\n\r\n"
+        hashed.headers |= chunked
+        self.assertEqual(hashed.send().status, 200)
+        self.assertEqual(self.held("key"), b"new")
+
+
+class SlowUpload(DoorTest):
+    def test_an_upload_may_outlast_its_link(self) -> None:
+        door = client(DOOR)
+        put = Request("PUT", door.generate_presigned_url("put_object", self.at("key"), 5), b"value")
+        get = Request("GET", door.generate_presigned_url("get_object", self.at("key"), 8))
+        with put.begin(1) as connection:
+            self.wait_for("a later link to expire", lambda: get.send().status == 403)
+            connection.sendall(put.body[1:])
+            self.assertNotEqual(Answer(connection, "PUT").status, 403, "the link was judged at the upload's end")
 
 
 class PausedTest(DoorTest):

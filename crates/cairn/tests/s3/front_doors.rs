@@ -36,6 +36,14 @@ fn clients_are_told_the_truth_through_nginx() {
 }
 
 #[test]
+#[should_panic(expected = "403 == 403 : the link was judged at the upload's end")]
+fn known_issue_an_upload_through_nginx_cannot_outlast_its_link() {
+    let cluster = cluster(&[]);
+    let balancer = Balancer::nginx(&cluster);
+    run_with("front_doors.SlowUpload", &cluster, &[("CAIRN_DOOR", balancer.url.as_str().into())]);
+}
+
+#[test]
 fn clients_are_told_the_truth_over_tls() {
     for class in ["WithNoFault", "KilledAndPaused"] {
         let cluster = cluster(&["--tls"]);

@@ -9,7 +9,8 @@ import time
 from pathlib import Path
 from xml.etree import ElementTree
 
-from botocore.exceptions import HTTPClientError
+from botocore.exceptions import ClientError
+from botocore.parsers import ResponseParserError
 from support import CLUSTER, MIB, BucketTest, client_without_retries, etag
 from wire import Answer, Signed
 
@@ -43,11 +44,12 @@ class LongCopy(BucketTest):
             answer = http.client.HTTPResponse(copy.begin())
             answer.begin()
         self.assertEqual((answer.status, answer.chunked), (200, True))
+        body = answer.read()
         try:
-            result = ElementTree.fromstring(answer.read())
-        except http.client.IncompleteRead as cut:
+            result = ElementTree.fromstring(body)
+        except ElementTree.ParseError:
             # On a starved machine the others may wake too late.
-            self.assertIn(b"<Code>ServiceUnavailable</Code>", cut.partial)
+            self.assertIn(b"<Code>ServiceUnavailable</Code>", body)
         else:
             self.assertEqual(result.findtext("{*}ETag"), etag(b"value"))
             self.assert_holds("copy", b"value")
@@ -56,7 +58,7 @@ class LongCopy(BucketTest):
         self.put("source")
         with without_a_quorum():
             copy = client_without_retries().copy_object
-            self.assertRaises(HTTPClientError, copy, **self.at("copy"), CopySource=self.at("source"))
+            self.assertRaises((ClientError, ResponseParserError), copy, **self.at("copy"), CopySource=self.at("source"))
 
     def test_a_batch_of_which_every_delete_fails_does_not_get_200(self):
         with without_a_quorum():
@@ -68,17 +70,17 @@ class LongCopy(BucketTest):
         source = {"x-amz-copy-source": f"{self.bucket}/source"}
         return Signed("PUT", f"/{self.bucket}/copy", headers=source)
 
-    def test_a_late_error_is_whole_neither_as_http_nor_as_xml(self):
+    def test_a_late_error_is_whole_as_http_but_not_as_xml(self):
         copy = self.copy_request()
         upload = self.s3.create_multipart_upload(**self.at("copy"))["UploadId"]
         part = Signed("PUT", f"/{self.bucket}/copy?partNumber=1&uploadId={upload}", headers={"x-amz-copy-source": f"{self.bucket}/source"})
         with without_a_quorum(), copy.begin() as first, part.begin() as second:
             for connection in first, second:
-                with self.assertRaises(http.client.IncompleteRead) as cut:
-                    Answer(connection, "PUT")
-                self.assertRegex(cut.exception.partial, b"<Error><Code>ServiceUnavailable</Code>.*InternalError")
+                # This raises at a cut connection, at which AWS CLI 2 exits with 0.
+                body = Answer(connection, "PUT").body
+                self.assertRegex(body, b"<Error><Code>ServiceUnavailable</Code>.*InternalError")
                 # mc reads no further than the end of the first element, and takes any for a result.
-                self.assertNotIn(b"</Error>", cut.exception.partial)
+                self.assertNotIn(b"</Error>", body)
 
     def test_a_completion_that_fails_late_has_its_own_status(self):
         upload, parts = self.upload_one_part("key", b"value")

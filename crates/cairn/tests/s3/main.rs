@@ -244,7 +244,7 @@ fn a_client_hears_from_a_long_copy_before_it_ends() {
     for test in [
         "its_answer_begins_early_and_ends_with_the_result",
         "a_client_notices_that_it_failed_after_all",
-        "a_late_error_is_whole_neither_as_http_nor_as_xml",
+        "a_late_error_is_whole_as_http_but_not_as_xml",
         "a_completion_that_fails_late_has_its_own_status",
         "http_1_0_gets_no_early_answer",
     ] {

@@ -20,6 +20,10 @@ const MAX_XML_BYTES: u64 = 4 << 20;
 /// A put needs its length before it begins. A body up to this long is read whole to find that out.
 pub const MAX_SHORT_BYTES: u64 = 16 << 20;
 
+/// From a proxy that has joined a body's chunks: the `Content-Length` is its own, not the client's.
+/// Anybody may send it, as it only makes the rules stricter.
+const FORWARDED_TRANSFER_ENCODING: &str = "x-forwarded-transfer-encoding";
+
 impl Guard {
     /// The body for `s3s`, which is verified XML or nothing; and the payload for the operation.
     pub(super) async fn read_body(
@@ -92,9 +96,9 @@ fn needs_length(most_bytes: u64) -> S3Error {
     s3_error!(MissingContentLength, "a body over {} MiB needs a Content-Length", most_bytes >> 20)
 }
 
-/// Whether it comes in HTTP's chunks, and no header gives its length. One that does may be signed.
+/// Whether its client sent it in HTTP's chunks, with no header for its length. One may be signed.
 fn is_undeclared(body: &Incoming, headers: &HeaderMap) -> bool {
-    body.size_hint().exact().is_none()
-        && !headers.contains_key(CONTENT_LENGTH)
+    let is_chunked = body.size_hint().exact().is_none() && !headers.contains_key(CONTENT_LENGTH);
+    (is_chunked || headers.contains_key(FORWARDED_TRANSFER_ENCODING))
         && !headers.contains_key(X_AMZ_DECODED_CONTENT_LENGTH)
 }
