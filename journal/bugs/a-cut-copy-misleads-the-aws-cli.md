@@ -10,6 +10,6 @@ Kind: wrong answer. Status: fixed. Found by: a tester of the fixes for clients.
 
 **Elsewhere.** No other write answers early. A node that dies during a long copy still cuts the connection, and only the client can handle that.
 
-**Test.** `test_a_late_error_is_whole_as_http_but_not_as_xml`, in `long_copy.py`. It replaces one that demanded the cut.
+**Test.** `test_a_late_error_is_whole_as_http_but_not_as_xml`, in `long_copy.py`. It replaces one that demanded the cut. The tester's 15 clients, among them both of these and mc, now each report a failure or try again, with and without nginx.
 
 **Cost.** A client that reads the body but does not parse it sees no failure.

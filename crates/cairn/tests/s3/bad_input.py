@@ -270,6 +270,8 @@ class Bodies(WithEarlierValue):
         request = Signed("PUT", self.path, chunks, UNSIGNED | {"Content-Length": "4"})
         request.headers["Transfer-Encoding"] = "chunked"
         self.assertIn(request.send().status, (400, 403, 411))
+        request.headers |= {"X-Forwarded-Transfer-Encoding": "chunked", "Content-MD5": b64(hashlib.md5(b"longer").digest())}
+        self.assertIn(request.send().status, (400, 403, 411))
         self.assert_unchanged()
 
     def test_aws_chunked_bodies_that_are_right_are_stored_without_their_framing(self):

@@ -10,7 +10,6 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from botocore.exceptions import ClientError
-from botocore.parsers import ResponseParserError
 from support import CLUSTER, MIB, BucketTest, client_without_retries, etag
 from wire import Answer, Signed
 
@@ -58,7 +57,7 @@ class LongCopy(BucketTest):
         self.put("source")
         with without_a_quorum():
             copy = client_without_retries().copy_object
-            self.assertRaises((ClientError, ResponseParserError), copy, **self.at("copy"), CopySource=self.at("source"))
+            self.assertRaises(ClientError, copy, **self.at("copy"), CopySource=self.at("source"))
 
     def test_a_batch_of_which_every_delete_fails_does_not_get_200(self):
         with without_a_quorum():

@@ -98,7 +98,9 @@ fn needs_length(most_bytes: u64) -> S3Error {
 
 /// Whether its client sent it in HTTP's chunks, with no header for its length. One may be signed.
 fn is_undeclared(body: &Incoming, headers: &HeaderMap) -> bool {
-    let is_chunked = body.size_hint().exact().is_none() && !headers.contains_key(CONTENT_LENGTH);
-    (is_chunked || headers.contains_key(FORWARDED_TRANSFER_ENCODING))
-        && !headers.contains_key(X_AMZ_DECODED_CONTENT_LENGTH)
+    let had_no_length = match body.size_hint().exact() {
+        Some(_) => headers.contains_key(FORWARDED_TRANSFER_ENCODING),
+        None => !headers.contains_key(CONTENT_LENGTH),
+    };
+    had_no_length && !headers.contains_key(X_AMZ_DECODED_CONTENT_LENGTH)
 }
