@@ -81,6 +81,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [One node's setting deletes objects and uploads early](one-nodes-setting-deletes-early.md) | fixed |
 | [The console says that versions are kept, and destroys the only one](the-console-promises-versions-and-destroys-one.md) | fixed |
 | [A put and the removal of its bucket both succeed](a-put-and-the-removal-of-its-bucket-both-succeed.md) | fixed |
+| [Through nginx, a stream that is tried again is still stored empty](nginx-gives-a-spent-stream-a-length.md) | fixed |
 
 ## Wrong answers
 
@@ -149,6 +150,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A presumed floor counts as passed on though no member has noted it](a-presumed-floor-is-passed-to-nobody.md) | **partly fixed** |
 | [A retired disk brings deleted objects back once a partition has lost all its settled members](a-retired-disk-undoes-deletes.md) | fixed |
 | [One old disk brings a removed bucket back](one-old-disk-brings-a-removed-bucket-back.md) | **open** |
+| [AWS CLI 2 exits with 0 when a failed copy's connection is cut](a-cut-copy-misleads-the-aws-cli.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -245,6 +247,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Bad sectors in free space keep a disk from opening after a crash](a-scratch-in-free-space-closes-the-disk.md) | fixed |
 | [A running node whose disk has died counts against the majority](an-emptied-node-counts-as-away.md) | fixed |
 | [A new cluster does not serve if `first_nodes` is half of the listed nodes or fewer](too-few-first-nodes.md) | **open** |
+| [Through nginx, an upload that outlasts its link gets 403](a-slow-upload-through-nginx-outlives-its-signature.md) | **open** |
 
 ## Security
 

@@ -12,7 +12,7 @@ The watchdog read idle drives, but only timed the read, and dropped its result.
 
 ## Fix
 
-If that read fails, all four copies of the superblock are read three times. If all fail, the disk is reported unfit, as one that hangs is, until a probe succeeds.
+If that read fails, sixteen places all over the drive are read. If all fail, the disk is reported unfit, as one that hangs is, until a probe succeeds.
 A node that is asked for its report first probes each drive that has not been read for 200 ms. Without that, the words would still be wrong for up to 8 s.
 
 To fail the store would start the rebuild sooner. That was not built: a passing fault of reads would then close a disk that nobody had asked for anything.
@@ -32,3 +32,8 @@ It now counts by the same function as `status`, over the map and the node's own 
 ## Cost
 
 Each look at the cluster's health reads one sector of each idle drive, at most five times a second, and waits up to half a second for it. Each read of a disk also reads the clock.
+
+## A second look
+
+The probe first read only the four copies of the superblock. On `cluster` seed 504350881881657 of commit 747fa625 those sectors were bad, and a drive that otherwise served stayed unfit for ever.
+`a_drive_is_not_condemned_for_bad_sectors_in_its_superblocks_alone` has that.

@@ -13,8 +13,9 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::{Runtime, Upkeep};
 
-/// How often each copy of the superblock must fail to be read, so that passing errors condemn no drive.
-const PROBE_PASSES: usize = 3;
+/// In how many places all over a drive reads must fail, so that neither passing errors nor a few bad
+/// sectors condemn it.
+const PROBED_PLACES: u64 = 16;
 const PROBE: IoId = IoId(u64::MAX);
 
 /// A device, and whether its requests end in time.
@@ -85,12 +86,13 @@ impl Watchdog {
         }
     }
 
-    /// Submits a read of the superblock at once. If that fails, it tries every copy.
+    /// Submits a read of the first sector at once. If that fails, it tries other places.
     fn probe(&self) -> impl Future<Output = ()> {
-        let offsets = cairn_store::superblock_offsets(self.size_bytes());
-        let first = self.can_read(offsets[0]);
+        let sector_bytes = SECTOR_BYTES as u64;
+        let step_bytes = self.size_bytes() / PROBED_PLACES / sector_bytes * sector_bytes;
+        let first = self.can_read(0);
         async move {
-            let all = offsets.repeat(PROBE_PASSES).into_iter().map(|offset| self.can_read(offset));
+            let all = (0..PROBED_PLACES).map(|nth| self.can_read(nth * step_bytes));
             let works = first.await == Ok(true) || join_all(all).await.contains(&Ok(true));
             if !self.is_unreadable.swap(!works, SeqCst) && !works {
                 tracing::warn!(path = "disk-unreadable", "a drive fails every read");
