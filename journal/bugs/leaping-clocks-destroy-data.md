@@ -1,6 +1,6 @@
 # Leaping clocks destroy objects, uploads and locked versions
 
-Kind: lost data. Status: fixed. Found by: the review of commit fa590a3d.
+Kind: lost data. Status: partly fixed. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
@@ -28,6 +28,7 @@ The unit tests of `node/calendar.rs` add many small steps.
 
 ## What is left
 
-- A leap that lasts a day is believed.
-- A node with no count that hears of none believes the clocks. Below level 3 it cannot ask, so that includes each node's first start after the upgrade.
-- What is put while most clocks are far *behind* keeps that date, and counts as old a day after they are put right.
+- A leap that lasts a day is believed. `known_issue_a_leap_that_lasts_over_a_day_ends_a_lock`
+- A node with no count that hears of none believes the clocks. Below level 3 it cannot ask, so that includes each node's first start after the upgrade. `known_issue_nodes_with_no_count_believe_a_leap`
+- If most nodes began their counts in that way, one with a good count takes itself to have been off, and follows them. A tester of clocks found this. `known_issue_nodes_with_no_count_overrule_one_that_has_a_count`
+- [Clocks that leap back](clocks-that-leap-back.md).

@@ -1,4 +1,4 @@
-//! All clocks leap ahead, and nothing is destroyed for it: no object, no upload and no locked version.
+//! The clocks leap, and nothing is destroyed for it: no object, no upload and no locked version.
 
 use cairn_cluster::{Bypass, LockChange, Protection, Retention};
 use cairn_map::RetentionMode;
@@ -118,4 +118,151 @@ fn a_node_that_was_long_away_takes_the_time_from_those_that_have_counted_it() {
         demand(stage.client(WRITER).delete_version(KEY, kept.id).await, Ok(()))
     };
     holds_with(with_long_days, enabled(scene));
+}
+
+/// Fails in words that are the same on every seed.
+fn is_kept(what: &str, is_there: bool) -> Played {
+    is_there.then_some(()).ok_or_else(|| Violation(format!("{what} is destroyed early")))
+}
+
+async fn is_still_locked(stage: &Stage, name: &str, id: VersionId) -> Played {
+    match stage.client(WRITER).delete_version(name, id).await {
+        Err(Error::Locked(_)) => Ok(()),
+        deleted => demand(deleted, Ok(())).and(is_kept("a locked version", false)),
+    }
+}
+
+#[test]
+#[should_panic(expected = "all say: a locked version is destroyed early")]
+fn known_issue_a_leap_that_lasts_over_a_day_ends_a_lock() {
+    let scene = async |stage: Stage| {
+        let (kept, _) = add_retained(&stage).await;
+        sleep(ms(2000)).await;
+        set_all_clocks(&stage, YEAR_MS);
+        sleep(LONG_DAY * 3 / 2).await;
+        is_still_locked(&stage, KEY, kept.id).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+/// All nodes restart into a leap. Only the `counting` one has kept its count, and it starts last.
+async fn a_lock_stays_without_counts(stage: Stage, counting: Option<NodeId>) -> Played {
+    let (kept, _) = add_retained(&stage).await;
+    sleep(ms(2000)).await;
+    stage.machines().iter().for_each(|it| it.crash(Crash::Power));
+    for machine in stage.machines().iter().filter(|it| Some(it.id) != counting) {
+        machine.folder().replace(machine.folder().files().without_time());
+        machine.start();
+    }
+    set_all_clocks(&stage, YEAR_MS);
+    sleep(ms(3000)).await;
+    counting.into_iter().for_each(|it| stage.machine(it).start());
+    set_all_clocks(&stage, YEAR_MS);
+    sleep(ms(4000)).await;
+    is_still_locked(&stage, KEY, kept.id).await
+}
+
+#[test]
+#[should_panic(expected = "all say: a locked version is destroyed early")]
+fn known_issue_nodes_with_no_count_believe_a_leap() {
+    holds_with(with_long_days, enabled(async |it| a_lock_stays_without_counts(it, None).await));
+}
+
+#[test]
+#[should_panic(expected = "all say: a locked version is destroyed early")]
+fn known_issue_nodes_with_no_count_overrule_one_that_has_a_count() {
+    let scene = async |stage| a_lock_stays_without_counts(stage, Some(WRITER)).await;
+    holds_with(with_long_days, enabled(scene));
+}
+
+/// The clocks of all nodes but the `right` one are two years behind while `write` runs. It returns
+/// once their way back, which is a leap ahead, has been waited out.
+async fn while_behind<T>(stage: &Stage, right: Option<NodeId>, write: impl AsyncFn() -> T) -> T {
+    sleep(ms(2000)).await;
+    set_all_clocks(stage, -2 * YEAR_MS);
+    right.into_iter().for_each(|it| stage.set_wall_error_ms(it, 0));
+    sleep(ms(2000)).await;
+    let written = write().await;
+    set_all_clocks(stage, 0);
+    sleep(LONG_DAY * 3).await;
+    written
+}
+
+async fn an_object_stays(stage: Stage, right: Option<NodeId>) -> Played {
+    stage.set_rules([current_after(1000)]).await;
+    let put = async || stage.client(WRITER).put("new", 200).await.expect("all is well");
+    let value = while_behind(&stage, right, put).await;
+    let found = stage.client(READER).get("new").await.expect("all is well");
+    is_kept("an object", found == Some(value))
+}
+
+async fn an_upload_stays(stage: Stage, right: Option<NodeId>) -> Played {
+    let client = stage.client(WRITER);
+    let create = async || client.create_upload("upload", 40).await.expect("all is well");
+    let mut upload = while_behind(&stage, right, create).await;
+    let added = client.put_part(&mut upload, 10).await;
+    is_kept("an upload", added != Err(Error::NoSuchUpload)).and(demand(added, Ok(())))
+}
+
+async fn a_default_lock_stays(stage: Stage, right: Option<NodeId>) -> Played {
+    let client = stage.client(WRITER);
+    client.lock_bucket(Some(365)).await.expect("all is well");
+    while_behind(&stage, right, async || client.put("new", 200).await.expect("all is well")).await;
+    is_still_locked(&stage, "new", client.known_ids("new").pop().expect("it was told")).await
+}
+
+async fn the_trash_stays(stage: Stage, right: Option<NodeId>) -> Played {
+    let kept = stage.add().await;
+    stage.set_rules([trash_bin(4, 0)]).await;
+    sleep(LONG_DAY * 4).await;
+    while_behind(&stage, right, async || stage.hide().await).await;
+    is_kept("an old version", stage.listed().await.expect("all is well").contains(&kept.id))
+}
+
+#[test]
+#[should_panic(expected = "all say: an object is destroyed early")]
+fn known_issue_most_clocks_leap_back_and_expire_a_new_object() {
+    holds_with(with_long_days, enabled(async |it| an_object_stays(it, Some(WRITER)).await));
+}
+
+#[test]
+#[should_panic(expected = "all say: an upload is destroyed early")]
+fn known_issue_most_clocks_leap_back_and_end_a_new_upload() {
+    holds_with(with_long_days, enabled(async |it| an_upload_stays(it, Some(WRITER)).await));
+}
+
+#[test]
+#[should_panic(expected = "all say: a locked version is destroyed early")]
+fn known_issue_most_clocks_leap_back_and_shorten_a_default_lock() {
+    holds_with(with_long_days, enabled(async |it| a_default_lock_stays(it, Some(WRITER)).await));
+}
+
+#[test]
+#[should_panic(expected = "all say: an old version is destroyed early")]
+fn known_issue_most_clocks_leap_back_and_empty_the_trash() {
+    holds_with(with_long_days, enabled(async |it| the_trash_stays(it, Some(WRITER)).await));
+}
+
+#[test]
+#[should_panic(expected = "all say: an object is destroyed early")]
+fn known_issue_all_clocks_leap_back_and_expire_a_new_object() {
+    holds_with(with_long_days, enabled(async |it| an_object_stays(it, None).await));
+}
+
+#[test]
+#[should_panic(expected = "all say: an upload is destroyed early")]
+fn known_issue_all_clocks_leap_back_and_end_a_new_upload() {
+    holds_with(with_long_days, enabled(async |it| an_upload_stays(it, None).await));
+}
+
+#[test]
+#[should_panic(expected = "all say: a locked version is destroyed early")]
+fn known_issue_all_clocks_leap_back_and_shorten_a_default_lock() {
+    holds_with(with_long_days, enabled(async |it| a_default_lock_stays(it, None).await));
+}
+
+#[test]
+#[should_panic(expected = "all say: an old version is destroyed early")]
+fn known_issue_all_clocks_leap_back_and_empty_the_trash() {
+    holds_with(with_long_days, enabled(async |it| the_trash_stays(it, None).await));
 }
