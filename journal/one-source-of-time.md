@@ -16,7 +16,7 @@ No option below was measured, and only those in the middle column were built.
 | Where is the count kept? | In `state_dir`. An old copy only makes things late. | In the map: an epoch a minute, and none while the registry is down. |
 | One node was long off | It takes the lower median of five nodes' limits. | The highest, which would let one node end the wait for all. |
 | A node has no count | It takes the lowest limit that it hears. | Its own clock, which was one of the holes. |
-| Clocks go back | The limit follows the upper median down. | The lower: one slow clock of two would then cost a day. |
+| Clocks go back | The limit follows the upper median down. [Dates do not, for a day](bugs/clocks-that-leap-back.md), on a node whose clock has stayed. | The lower: one slow clock of two would then cost a day. |
 | Many steps of under 15 minutes | The limit gains only 15 minutes a day. | To measure each step by itself, as before. |
 
 ## In the simulator

@@ -6,6 +6,9 @@
 //!
 //! The count is saved, and stands still while the node is off. So a long absence looks like a leap,
 //! unless other nodes have counted through it.
+//!
+//! The count follows clocks that go back. But a date from those would soon seem old, so for a day a node
+//! also remembers the time that they have left, and [dates](Node::date_by) by that.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -112,10 +115,31 @@ impl TimeCount {
     }
 }
 
+/// The trusted time, as it was last read with no leap back.
+#[derive(Debug, Clone, Copy)]
+struct Anchor {
+    time_ms: u64,
+    read_at: Instant,
+    lapses_at: Instant,
+}
+
+impl Anchor {
+    fn new(count: TimeCount, now: Instant, wait: Duration) -> Self {
+        Self { time_ms: count.trusted_ms, read_at: now, lapses_at: now + wait }
+    }
+
+    /// What it makes the time `now`, if clocks that show `shown_ms` have leapt back from that.
+    fn overrule(self, shown_ms: u64, now: Instant) -> Option<u64> {
+        let time_ms = self.time_ms.saturating_add((now - self.read_at).as_millis() as u64);
+        (now < self.lapses_at && shown_ms.saturating_add(MAX_LEAD_MS) < time_ms).then_some(time_ms)
+    }
+}
+
 /// What one node knows of the time.
 #[derive(Default)]
 pub(super) struct Calendar {
     count: Mutex<Option<(TimeCount, Instant)>>,
+    anchor: Mutex<Option<Anchor>>,
     /// The upper median that was last read, less what the steady clock showed then; or 0.
     latest_origin_ms: AtomicU64,
 }
@@ -139,12 +163,26 @@ impl Node {
         Ok(TrustedTime { now_ms, day, is_held_back: count.leap.is_some() })
     }
 
-    /// About what [`ClusterTime::latest_ms`] would be now. It costs no call.
+    /// About what [`ClusterTime::latest_ms`] would be now, but for a leap back. It costs no call.
     pub(crate) fn latest_time_ms(&self) -> u64 {
-        match self.calendar.latest_origin_ms.load(Relaxed) {
+        let shown_ms = match self.calendar.latest_origin_ms.load(Relaxed) {
             0 => self.env.runtime.wall_ms(),
             origin_ms => origin_ms.saturating_add(self.now().0.as_millis() as u64),
-        }
+        };
+        self.before_leap_back_ms(shown_ms).unwrap_or(shown_ms)
+    }
+
+    /// The date for what is made while most clocks show `shown_ms`. It costs no call.
+    ///
+    /// They are overruled if they have leapt back and this node's clock has not. If that has too,
+    /// they may all have been put right, and a date from before would lock a version for too long.
+    pub(crate) fn date_by(&self, shown_ms: u64) -> u64 {
+        let has_stayed = |_: &u64| self.before_leap_back_ms(self.env.runtime.wall_ms()).is_none();
+        self.before_leap_back_ms(shown_ms).filter(has_stayed).unwrap_or(shown_ms)
+    }
+
+    fn before_leap_back_ms(&self, shown_ms: u64) -> Option<u64> {
+        self.calendar.anchor.lock().and_then(|it| it.overrule(shown_ms, self.now()))
     }
 
     /// The count as of now. A new node has none until it has read the clocks.
@@ -154,7 +192,9 @@ impl Node {
 
     /// Goes on from what an earlier process has saved.
     pub(crate) fn resume_time_count(&self, saved: Option<TimeCount>) {
-        *self.calendar.count.lock() = saved.map(|it| (it, self.whole_ms()));
+        let now = self.whole_ms();
+        *self.calendar.count.lock() = saved.map(|it| (it, now));
+        *self.calendar.anchor.lock() = saved.map(|it| Anchor::new(it, now, self.config.leap_wait));
     }
 
     /// The latest time that this node would believe.
@@ -186,6 +226,9 @@ impl Node {
         count.observe(time, wait);
         if count.leap.is_some() && !had_leapt {
             tracing::warn!(path = "clocks-leapt", "{LEAP_WARNING}");
+        }
+        if self.before_leap_back_ms(count.trusted_ms).is_none() {
+            *self.calendar.anchor.lock() = Some(Anchor::new(count, now, wait));
         }
         kept.insert((count, now)).0
     }

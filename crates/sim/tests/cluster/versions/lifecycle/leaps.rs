@@ -220,26 +220,22 @@ async fn the_trash_stays(stage: Stage, right: Option<NodeId>) -> Played {
 }
 
 #[test]
-#[should_panic(expected = "all say: an object is destroyed early")]
-fn known_issue_most_clocks_leap_back_and_expire_a_new_object() {
+fn a_new_object_stays_though_most_clocks_leap_back() {
     holds_with(with_long_days, enabled(async |it| an_object_stays(it, Some(WRITER)).await));
 }
 
 #[test]
-#[should_panic(expected = "all say: an upload is destroyed early")]
-fn known_issue_most_clocks_leap_back_and_end_a_new_upload() {
+fn a_new_upload_stays_though_most_clocks_leap_back() {
     holds_with(with_long_days, enabled(async |it| an_upload_stays(it, Some(WRITER)).await));
 }
 
 #[test]
-#[should_panic(expected = "all say: a locked version is destroyed early")]
-fn known_issue_most_clocks_leap_back_and_shorten_a_default_lock() {
+fn a_default_lock_stays_though_most_clocks_leap_back() {
     holds_with(with_long_days, enabled(async |it| a_default_lock_stays(it, Some(WRITER)).await));
 }
 
 #[test]
-#[should_panic(expected = "all say: an old version is destroyed early")]
-fn known_issue_most_clocks_leap_back_and_empty_the_trash() {
+fn the_trash_stays_though_most_clocks_leap_back() {
     holds_with(with_long_days, enabled(async |it| the_trash_stays(it, Some(WRITER)).await));
 }
 
@@ -262,7 +258,31 @@ fn known_issue_all_clocks_leap_back_and_shorten_a_default_lock() {
 }
 
 #[test]
-#[should_panic(expected = "all say: an old version is destroyed early")]
-fn known_issue_all_clocks_leap_back_and_empty_the_trash() {
+fn the_trash_stays_though_all_clocks_leap_back() {
     holds_with(with_long_days, enabled(async |it| the_trash_stays(it, None).await));
+}
+
+/// Neither a leap back nor the mending of a leap ahead gives a put a wrong date.
+#[test]
+fn a_node_with_a_right_clock_gives_right_dates_when_the_others_go_back() {
+    for (before_ms, after_ms, restarts) in [(YEAR_MS, 0, false), (0, -YEAR_MS, true)] {
+        let scene = async move |stage: Stage| {
+            let client = stage.client(WRITER);
+            client.lock_bucket(Some(1)).await.expect("all is well");
+            set_all_clocks(&stage, before_ms);
+            sleep(LONG_DAY * 3 / 2).await;
+            stage.machines().iter().filter(|_| restarts).for_each(|it| stage.restart(it.id));
+            set_all_clocks(&stage, after_ms);
+            stage.set_wall_error_ms(WRITER, 0);
+            sleep(LONG_DAY / 2).await;
+            let id = stage.add().await.id;
+            let refusal = client.delete_version(KEY, id).await;
+            let Err(Error::Locked(Protection::Retention(lock))) = refusal else {
+                return Err(Violation(format!("a delete gives {refusal:?}")));
+            };
+            let due_ms = SimRuntime::right_ms() + Day::REAL.0.as_millis() as u64;
+            demand(lock.until_ms.abs_diff(due_ms) / 60_000, 0)
+        };
+        holds_with(with_long_days, enabled(scene));
+    }
 }
