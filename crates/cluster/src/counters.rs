@@ -31,7 +31,7 @@ events! {
     Resume "resumed_streams" "Bodies that went on from another replica",
     Restart "epoch_restarts" "Requests that started over in a newer epoch",
     LowGuess "second_reservations" "Writes that took a second round trip to reserve their version",
-    SecondLook "second_looks" "Reads repeated because a version had lately been deleted or retagged",
+    SecondLook "second_looks" "Reads repeated because a version had lately been deleted or retagged, or may have landed late",
     Outbid "outbid_claims" "Claims that had to be proposed again under a higher ballot",
     Adoption "adopted_claims" "Conditional writes that were finished by another coordinator",
     ExpiredClaim "expired_claims" "Interrupted conditional writes that the floor had overtaken",

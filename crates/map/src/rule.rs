@@ -111,7 +111,8 @@ pub enum Rule {
     WriteBackTombstones,
     /// A member that stopped at a version which is deleted elsewhere is asked for those beneath it.
     AskDeeper,
-    /// A read that has passed a tombstone which it did not know to be committed reads once more.
+    /// A read that rests on a tombstone, or on a null version of an earlier mode, which it did not
+    /// know to be committed, reads once more.
     SecondLook,
     /// So does a get whose answer has been rewritten, perhaps after it ceased to be current.
     SecondLookAtChangedTags,

@@ -28,20 +28,27 @@ impl Committed {
     }
 
     pub fn insert(&self, key: &[u8], version: Version) {
-        let (slot, fingerprint) = self.locate(key, version);
-        slot.store(fingerprint, Relaxed);
+        let (slot, fingerprint) = self.locate(key);
+        slot.store(fingerprint(version), Relaxed);
     }
 
     pub fn contains(&self, key: &[u8], version: Version) -> bool {
-        let (slot, fingerprint) = self.locate(key, version);
-        slot.load(Relaxed) == fingerprint
+        self.as_of_now(key)(version)
+    }
+
+    /// Tells later whether a version of `key` was in the table at this call.
+    pub fn as_of_now(&self, key: &[u8]) -> impl Fn(Version) -> bool + use<> {
+        let (slot, fingerprint) = self.locate(key);
+        let known = slot.load(Relaxed);
+        move |version| fingerprint(version) == known
     }
 
     /// The slot follows from the key alone, so that a version takes the place of the one before.
-    fn locate(&self, key: &[u8], version: Version) -> (&AtomicU64, u64) {
+    fn locate(&self, key: &[u8]) -> (&AtomicU64, impl Fn(Version) -> u64 + use<>) {
         let of_key = xxh3_64_with_seed(key, 0);
-        let fields = version.to_words();
-        let fingerprint = xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), of_key);
+        let fingerprint = move |version: Version| {
+            xxh3_64_with_seed(version.to_words().map(u64::to_le_bytes).as_flattened(), of_key)
+        };
         (&self.0[of_key as usize % self.0.len()], fingerprint)
     }
 }

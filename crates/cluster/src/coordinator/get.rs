@@ -346,7 +346,7 @@ impl Coordinator {
 
 impl Finding {
     pub(super) fn of(key: Key, route: Route, holding: Holding) -> Self {
-        Self { key, route, holding, source: None, dating: Default::default() }
+        Self { key, route, holding, is_unanimous: false, source: None, dating: Default::default() }
     }
 
     /// Where its register stands among those of its name, unless that is empty.

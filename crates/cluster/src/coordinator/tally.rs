@@ -9,6 +9,7 @@
 //! It need not be the newest that anybody reported. That is why a stream of overwrites cannot keep
 //! a read from finishing.
 
+use cairn_map::REPLICAS;
 use cairn_store::{Stat, Version};
 
 use crate::route::{MAX_SEATS, Route, Seat};
@@ -62,6 +63,12 @@ impl Tally {
     pub fn unanimous_least(&self) -> Option<Holding> {
         let [Some([a, _]), Some([b, _]), Some([c, _]), ..] = self.0 else { return None };
         [a, b, c].into_iter().max_by_key(version)
+    }
+
+    /// Whether all three members gave just `holding` as their first answer.
+    pub fn is_unanimous(&self, holding: &Holding) -> bool {
+        let agrees = |[oldest, _]: [Holding; 2]| version(&oldest) == version(holding);
+        self.0[..REPLICAS].iter().all(|it| it.is_some_and(agrees))
     }
 
     /// Whether a quorum durably has `holding` or something newer.

@@ -6,11 +6,14 @@
 //! Members answer at different moments. So one may tell of a delete, or of new tags, that came only
 //! after a put which none of them has told of. The answer would then be a state that never was. So a
 //! read that rests on such a change takes a *second look*, unless it knew of the change before it began.
+//!
+//! A [late null version](may_be_late) is such a change too. It needs no second look if all three
+//! members have it: two had it by the time of the second answer, and at most one had a newer version.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cairn_map::{Epoch, Rule};
+use cairn_map::{Epoch, Map, Rule};
 use cairn_store::{Key, Stat, Version};
 
 use super::list::Lines;
@@ -24,8 +27,8 @@ use crate::{Coordinator, Error, key};
 /// How often a read of one name starts over before it gives up.
 const MOST_LOOKS: usize = 8;
 
-/// A listing takes its second look once it has passed so many new tombstones, to bound its memory.
-const TOMBSTONES_PER_LOOK: usize = 4096;
+/// A listing takes its second look once it has passed so many new changes, to bound its memory.
+const CHANGES_PER_LOOK: usize = 4096;
 
 impl Coordinator {
     /// Reads the current version of the name whose null version is at `null`. It may be a marker.
@@ -36,11 +39,18 @@ impl Coordinator {
     ) -> Result<Finding, Error> {
         for _ in 0..MOST_LOOKS {
             let floor = self.node.route(null).map_or(Epoch(0), |it| it.floor);
+            let was_committed = self.committed.as_of_now(null);
             let Some(finding) = self.look(null, goal).await? else { continue };
-            let is_rewritten = |it: &Stat| it.version.step > 0 && it.version.born_in() >= floor.0;
             let shows_tags =
                 matches!(goal, Goal::Contents { .. }) && self.obeys(Rule::SecondLookAtChangedTags);
-            let Some(stat) = finding.holding.filter(|it| shows_tags && is_rewritten(it)) else {
+            let is_unsure = |it: &Stat| {
+                (shows_tags && it.version.step > 0)
+                    || (!finding.is_unanimous
+                        && may_be_late(&self.node.peek_map(), &finding.key, it)
+                        && !was_committed(it.version))
+            };
+            let young = finding.holding.filter(|it| it.version.born_in() >= floor.0);
+            let Some(stat) = young.filter(is_unsure) else {
                 return Ok(finding);
             };
             self.node.counters.note(Event::SecondLook);
@@ -127,29 +137,32 @@ impl Coordinator {
             // The first name that needs a second look, and how many lines come before it.
             let mut unsure: Option<(Key, usize)> = None;
             let walk = Walk { limit: limit - lines.items.len(), only_current: true, beneath: None };
-            let visit = |register: Key, stat: Stat| {
+            let visit = |register: Key, stat: Stat, is_null_unanimous: bool| {
                 let null = key::null_of(&register);
-                if let Some(info) = undisputed(&register, &Some(stat), scope.possibly_stale)? {
-                    let is_shown = shows_markers || !info.is_marker();
-                    let next = is_shown.then(|| lines.add(&scope, register, info)).flatten();
-                    return Ok(next.unwrap_or_else(|| Next::From(key::successor(&null))));
-                }
-                let floor =
-                    key::partition(&map, &null).and_then(|id| Some(map.partition(id)?.floor));
-                if Some(Epoch(stat.version.born_in())) < floor || !map.obeys(Rule::SecondLook) {
-                    return Ok(Next::Older);
-                }
-                let tombstone = (register, stat.version);
-                if !known.contains(&tombstone) {
-                    let (first, _) = unsure.get_or_insert((null.clone(), lines.items.len()));
-                    if *first != null && passed.len() >= known.len() + TOMBSTONES_PER_LOOK {
-                        return Ok(Next::Stop);
+                let info = undisputed(&register, &Some(stat), scope.possibly_stale)?;
+                let is_change = match info {
+                    None => map.obeys(Rule::SecondLook),
+                    Some(_) => {
+                        !is_null_unanimous && may_be_late(&self.node.peek_map(), &register, &stat)
                     }
+                };
+                let floor = || Some(map.partition(key::partition(&map, &null)?)?.floor);
+                if is_change && Some(Epoch(stat.version.born_in())) >= floor() {
+                    let change = (register.clone(), stat.version);
+                    if !known.contains(&change) {
+                        let (first, _) = unsure.get_or_insert((null.clone(), lines.items.len()));
+                        if *first != null && passed.len() >= known.len() + CHANGES_PER_LOOK {
+                            return Ok(Next::Stop);
+                        }
+                    }
+                    passed.insert(change);
                 }
-                passed.insert(tombstone);
-                Ok(Next::Older)
+                let Some(info) = info else { return Ok(Next::Older) };
+                let is_shown = shows_markers || !info.is_marker();
+                let next = is_shown.then(|| lines.add(&scope, register, info)).flatten();
+                Ok(next.unwrap_or_else(|| Next::From(key::successor(&null))))
             };
-            let was_in_doubt = self.walk(scope.clone(), walk, visit).await?;
+            let was_in_doubt = self.walk_with_unanimity(scope.clone(), walk, visit).await?;
             let Some((null, sure_lines)) = unsure else { return Ok((lines.items, was_in_doubt)) };
             self.node.counters.note(Event::SecondLook);
             lines.items.truncate(sure_lines);
@@ -159,6 +172,23 @@ impl Coordinator {
         }
         Err(Error::Unavailable)
     }
+}
+
+/// Whether `stat` is a null version from before the last change of mode. Its put may have reached a
+/// quorum only after a version with an id had covered it, so that it never was current.
+///
+/// `map` must be no older than the answers that gave `stat`.
+fn may_be_late(map: &Map, register: &Key, stat: &Stat) -> bool {
+    let bucket = || map.bucket(key::bucket_of(register)?);
+    // A conditional write keeps the epoch of what it replaces. A stream of those must not keep a
+    // listing from finishing.
+    let written_in = match stat.version.step {
+        0 => key::position(register, stat).epoch,
+        _ => stat.version.born_in(),
+    };
+    !key::is_version(register)
+        && bucket().is_some_and(|it| written_in < it.mode_changes.last.0)
+        && map.obeys(Rule::SecondLook)
 }
 
 impl Finding {

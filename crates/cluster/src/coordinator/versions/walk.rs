@@ -92,11 +92,13 @@ struct Walker<V> {
     end: Place,
     /// The null version of the present name. Disks give it first, and it waits here for its position.
     null: Option<(Key, Stat)>,
+    /// Whether the pages of all three members had that.
+    is_null_unanimous: bool,
 }
 
-impl<V: FnMut(Key, Stat) -> Result<Next, Error>> Walker<V> {
+impl<V: FnMut(Key, Stat, bool) -> Result<Next, Error>> Walker<V> {
     fn show(&mut self, register: Key, stat: Stat) -> Result<(), Error> {
-        self.done = match (self.visit)(register, stat)? {
+        self.done = match (self.visit)(register, stat, self.is_null_unanimous)? {
             Next::Older => return Ok(()),
             Next::From(null) => Place::before(null),
             Next::Stop => self.end.clone(),
@@ -129,13 +131,23 @@ impl Coordinator {
     /// was in doubt, which is an error unless the scope allows it.
     pub(super) async fn walk(
         self: &Arc<Self>,
+        scope: Scope,
+        walk: Walk,
+        mut visit: impl FnMut(Key, Stat) -> Result<Next, Error>,
+    ) -> Result<bool, Error> {
+        self.walk_with_unanimity(scope, walk, |register, stat, _| visit(register, stat)).await
+    }
+
+    /// The same, and with a null version `visit` is told whether all three members had it at once.
+    pub(super) async fn walk_with_unanimity(
+        self: &Arc<Self>,
         mut scope: Scope,
         Walk { limit, only_current, beneath }: Walk,
-        visit: impl FnMut(Key, Stat) -> Result<Next, Error>,
+        visit: impl FnMut(Key, Stat, bool) -> Result<Next, Error>,
     ) -> Result<bool, Error> {
         let [done, end] =
             [&scope.range.start, &scope.range.end].map(|it| Place::before(it.clone()));
-        let mut walker = Walker { visit, done, end, null: None };
+        let mut walker = Walker { visit, done, end, null: None, is_null_unanimous: false };
         if let Some((position, null)) = beneath {
             let null = null.filter(|it| key::position(&scope.range.start, it) < position);
             walker.null = null.map(|stat| (scope.range.start.clone(), stat));
@@ -167,7 +179,7 @@ impl Coordinator {
         self: &Arc<Self>,
         scope: &Scope,
         quorum_scan: &QuorumScan,
-        walker: &mut Walker<impl FnMut(Key, Stat) -> Result<Next, Error>>,
+        walker: &mut Walker<impl FnMut(Key, Stat, bool) -> Result<Next, Error>>,
     ) -> Result<Skip, Error> {
         let done = Mutex::new(walker.done.clone());
         let mut resolved = futures::stream::iter(self.sightings(scope, quorum_scan))
@@ -186,7 +198,11 @@ impl Coordinator {
             walker.approach(&place)?;
             match sighting {
                 Sighting::Register(register) if place > walker.done => {
-                    walker.take(place, register, holding?)?;
+                    let holding = holding?;
+                    if let (Depth::Null, Some(stat)) = (place.depth, holding) {
+                        walker.is_null_unanimous = quorum_scan.is_unanimous(&register, stat);
+                    }
+                    walker.take(place, register, holding)?;
                 }
                 Sighting::Gap(until, skip) if until > walker.done => {
                     walker.done = place.max(walker.done.clone());

@@ -1,5 +1,6 @@
 //! A get of a name finds a version that was current, however unequal the members are.
 
+use cairn_cluster::ListQuery;
 use cairn_sim::cluster::machinery::Timing;
 use cairn_sim::cluster::machinery::executor::sleep;
 
@@ -77,6 +78,45 @@ fn a_get_does_not_show_tags_that_a_version_got_after_it_ceased_to_be_current() {
             stage.client(WRITER).tag_version(KEY, Some(current.id)).await.expect("all is well");
         };
         get_across(&stage, "", cover_and_tag).await
+    });
+}
+
+/// `read` finds a failed put of the null version on A. Before it has written that back, another
+/// version is put, and a get by id still finds the null version before it.
+async fn write_back_beneath_a_put<F: Future<Output = Result<T, Error>>, T>(
+    stage: &Stage,
+    read: impl FnOnce() -> F,
+) -> Played {
+    let _rounds = [A, B, C].map(|node| stage.hold_change(node, "BeginRound"));
+    stage.set_mode(Versioning::Suspended).await;
+    stage.put_without(C).await?;
+    let before = stage.by_id(VersionId::Null).await;
+    drop(stage.fail_put([B, C]).await);
+    stage.set_mode(Versioning::Enabled).await;
+    let (_cut, repair) = (stage.cut(READER, [C]), stage.hold(READER, [B], "Pull"));
+    let read = read();
+    stage.until_caught(&repair, 1).await?;
+    let _cut = stage.cut(WRITER, [A]);
+    stage.add().await;
+    let null = Address { name: KEY, version_id: Some(VersionId::Null) };
+    assert_eq!(stage.client(WRITER).get(null).await, before);
+    repair.release();
+    read.await.expect("A and B answer");
+    Ok(())
+}
+
+#[test]
+fn a_get_does_not_show_a_null_version_that_landed_beneath_a_newer_one() {
+    needs(Rule::SecondLook, async |stage| {
+        write_back_beneath_a_put(&stage, || stage.client(READER).get(KEY)).await
+    });
+}
+
+#[test]
+fn a_listing_does_not_show_a_null_version_that_landed_beneath_a_newer_one() {
+    needs(Rule::SecondLook, async |stage| {
+        let query = ListQuery { limit: 100, ..ListQuery::default() };
+        write_back_beneath_a_put(&stage, || stage.client(READER).list(query)).await
     });
 }
 
