@@ -82,6 +82,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The console says that versions are kept, and destroys the only one](the-console-promises-versions-and-destroys-one.md) | fixed |
 | [A put and the removal of its bucket both succeed](a-put-and-the-removal-of-its-bucket-both-succeed.md) | fixed |
 | [Through nginx, a stream that is tried again is still stored empty](nginx-gives-a-spent-stream-a-length.md) | fixed |
+| [Clocks that leap back destroy objects, uploads and default locks](clocks-that-leap-back.md) | **partly fixed** |
 
 ## Wrong answers
 
@@ -151,6 +152,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A retired disk brings deleted objects back once a partition has lost all its settled members](a-retired-disk-undoes-deletes.md) | fixed |
 | [One old disk brings a removed bucket back](one-old-disk-brings-a-removed-bucket-back.md) | **open** |
 | [AWS CLI 2 exits with 0 when a failed copy's connection is cut](a-cut-copy-misleads-the-aws-cli.md) | fixed |
+| [A null version that lands late is shown as current](a-late-null-version-is-shown-as-current.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
