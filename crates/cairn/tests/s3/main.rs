@@ -6,6 +6,7 @@ mod date_marks;
 mod front_doors;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod open_bugs;
 mod rotten_tags;
 mod small_extents;
 
