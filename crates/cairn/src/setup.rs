@@ -117,6 +117,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
                 .finish(&settings, &shared)
                 .context("these options do not work")?;
             config.check_zone_beside(&configs)?;
+            check_stray_marks(&config, &configs)?;
             check_likeness(&config, &configs)?;
             added.push(&*machine.name);
             files.push((file.clone(), text));
@@ -190,6 +191,20 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         (false, false) => return Ok(()),
     };
     println!("\n{choice}\n\n  cairn admin --cluster {out} never-restored {other}");
+    Ok(())
+}
+
+/// Refuses a new zone whose name has taken in a comment, a separator, quotes or something unseen.
+fn check_stray_marks(new: &Config, others: &[Config]) -> Result<()> {
+    let Config { name, zone, .. } = new;
+    // What cannot be seen is escaped, and so are plain quotes.
+    let is_plain = zone.escape_debug().eq(zone.chars())
+        && !zone.contains(|it| matches!(it, '#' | ',' | ';' | '`' | '\u{2018}'..='\u{201f}'));
+    ensure!(
+        is_plain || others.iter().any(|it| it.zone == *zone),
+        "{name} would be in a zone of its own, {zone:?}; write zones with no quotes, commas, \
+         semicolons, backslashes or invisible characters, and put a blank before a comment's #"
+    );
     Ok(())
 }
 

@@ -150,7 +150,7 @@ async fn write_from(daemon: &Daemon, pieces: &mut BodyDataStream) -> Answer<Opti
 
     let (size_bytes, lock) = (description.size_bytes, description.lock);
     if lock != Default::default() {
-        coordinator.require_bucket_lock(&bucket).await.map_err(refused)?;
+        coordinator.require_bucket_lock(&bucket).await.map_err(bad)?;
     }
     let (attributes, metadata) = description.into_stored().map_err(bad)?;
     let mut put =

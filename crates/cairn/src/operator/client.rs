@@ -154,6 +154,16 @@ pub(super) struct PutBackSession {
     url: String,
 }
 
+/// Marks the error of a write that may have been made all the same.
+#[derive(Debug)]
+pub(super) struct InDoubt;
+
+impl std::fmt::Display for InDoubt {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("a write failed, but may still become current")
+    }
+}
+
 impl PutBackSession {
     /// With all the key's versions.
     pub fn holdings(&self, bucket: &str, key: &str) -> Result<Holdings> {
@@ -180,6 +190,12 @@ impl PutBackSession {
         let line = serde_json::to_string(request)? + "\n";
         let call = self.agent.put(&self.url).header("authorization", &self.client.authorization);
         let call = call.config().timeout_global(Some(timeout)).build();
-        self.client.parse(call.send(SendBody::from_reader(&mut line.as_bytes().chain(bytes))))
+        let response = call.send(SendBody::from_reader(&mut line.as_bytes().chain(bytes)));
+        // Only these are sure to come before the commit.
+        let is_refused =
+            response.as_ref().is_ok_and(|it| matches!(it.status().as_u16(), 400..=404));
+        self.client
+            .parse(response)
+            .map_err(|why| if is_refused { why } else { why.context(InDoubt) })
     }
 }

@@ -1,11 +1,20 @@
 //! "Drained", "whole" and "safe to stop" are true when they are said.
 
+use std::fs;
 use std::time::Duration;
 
 use cairn::{AdminClient, DiskState, WHOLE_PATH};
 use cairn_disk::{Control, Faults};
 
-use crate::harness::{Cluster, EtcdCluster, agent, body, eventually};
+use crate::harness::{Cluster, EtcdCluster, Signal, agent, body, eventually};
+
+fn wait_until_idle(cluster: &Cluster, node: usize) {
+    eventually("the disk to be idle", || {
+        let before = cluster.metric(node, "cairn_disk_writes");
+        std::thread::sleep(Duration::from_secs(6));
+        (cluster.metric(node, "cairn_disk_writes") == before).then_some(()).ok_or_else(String::new)
+    });
+}
 
 #[test]
 fn a_node_that_reads_as_drained_can_be_forgotten_at_once() {
@@ -29,11 +38,7 @@ fn a_drive_that_dies_in_an_idle_cluster_counts_as_no_copy_until_it_works_again()
     let cluster = Cluster::dev(&["--disks", "1", "--faults"]);
     let disk = &cluster.manifest.nodes[2].disks[0];
     // A write would find the fault.
-    eventually("the disk to be idle", || {
-        let before = cluster.metric(2, "cairn_disk_writes");
-        std::thread::sleep(Duration::from_secs(6));
-        (cluster.metric(2, "cairn_disk_writes") == before).then_some(()).ok_or_else(String::new)
-    });
+    wait_until_idle(&cluster, 2);
     // A node waits only half a second for its drives, which a busy machine may now and then miss.
     let is_refused_at_once = (0..3).any(|_| {
         Control::default().apply_to(disk).unwrap();
@@ -73,4 +78,44 @@ fn no_node_is_safe_to_stop_while_the_registry_takes_no_reports() {
         client.text_with_token("/v1/safe-to-stop?node=n2").map_err(|it| it.to_string())
     });
     assert!(verdict.contains(r#""safe":false"#), "{verdict}");
+}
+
+#[test]
+#[should_panic(expected = "a drive that takes no write counts as a copy")]
+fn known_issue_an_idle_drive_that_fails_only_writes_counts_as_a_copy() {
+    // A late write of the store's own may find the fault by chance.
+    for _ in 0..5 {
+        let cluster = Cluster::dev(&["--disks", "1", "--faults"]);
+        cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
+        wait_until_idle(&cluster, 2);
+        let faults = Faults { write_error: 1.0, ..Faults::default() };
+        Control { faults, ..Control::default() }
+            .apply_to(&cluster.manifest.nodes[2].disks[0])
+            .unwrap();
+        // The fault takes 100 ms to apply, and a read vouches for 200 ms.
+        std::thread::sleep(Duration::from_millis(400));
+        let verdict = cluster.admin(&["safe-to-stop", "n2", "--wait", "10s"]);
+        assert!(verdict.is_err(), "a drive that takes no write counts as a copy");
+    }
+}
+
+#[test]
+#[should_panic(expected = "only the node that has met it warns")]
+fn known_issue_status_lacks_the_warnings_that_other_nodes_have_of_the_registry() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    cluster.end(2, Signal::TERM);
+    // Which node is the controller may change. So one is given a list that is out of date instead.
+    let path = cluster.config_path(2);
+    let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    config["registry"]["etcd"] = etcd.endpoints()[..1].to_vec().into();
+    fs::write(&path, config.to_string()).unwrap();
+    cluster.spawn(2, &[]);
+    let warns = |node: usize| {
+        let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[node]);
+        let status = eventually("a status", || client.status().map_err(|it| it.to_string()));
+        status.warnings.iter().any(|it| it.contains("start times"))
+    };
+    eventually("a warning", || warns(2).then_some(()).ok_or_else(String::new));
+    assert!(warns(0) && warns(1), "only the node that has met it warns");
 }

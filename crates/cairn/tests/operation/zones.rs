@@ -55,3 +55,30 @@ fn a_node_neither_joins_in_nor_moves_to_another_spelling_of_a_zone() {
         it.nodes.len() == 4 && it.nodes.iter().all(|node| node.zone == "rack-1")
     });
 }
+
+#[test]
+fn setup_makes_no_second_zone_of_stray_marks() {
+    let (folder, etcd) = (tempfile::tempdir().unwrap(), EtcdCluster::start());
+    let set_up = |zone| {
+        let hosts =
+            format!("127.0.0.11 {zone}\n127.0.0.12 Zu\u{308}rich/机房_2.a\n127.0.0.13 rack-1\n");
+        fs::write(folder.path().join("hosts"), hosts).unwrap();
+        let arguments =
+            ["setup", "hosts", "--disks", "disk", "--etcd", &etcd.endpoints().join(",")];
+        succeeded(cairn().args(arguments).current_dir(&folder).output().unwrap())
+    };
+    for zone in [
+        "rack-1#new",
+        "rack-1# new",
+        "\"rack-1\"",
+        "“rack-1”",
+        "rack-1,",
+        "rack-\u{ad}1",
+        "rack-1\u{200e}",
+    ] {
+        let refusal = set_up(zone).unwrap_err();
+        assert!(refusal.contains("a zone of its own"), "{zone}: {refusal}");
+        assert!(!folder.path().join("cairn-cluster").exists());
+    }
+    set_up("rack-1 #new").unwrap();
+}

@@ -147,6 +147,11 @@ fn an_export_is_put_back_only_where_that_is_safe() {
 }
 
 #[test]
+fn an_export_is_put_back_over_no_later_write_and_tells_what_it_left_unfinished() {
+    put_back("put_back.Versions", &cluster(&["--disks", "1"]));
+}
+
+#[test]
 fn an_export_is_put_back_with_the_tags_that_an_earlier_release_kept_apart() {
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/upgrade.tar.gz");
     put_back("put_back.EarlierRelease", &Cluster::dev_from(archive.as_ref()));

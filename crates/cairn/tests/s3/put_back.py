@@ -148,6 +148,48 @@ class Refusals(ExportTest):
         assert_refused("unfinished")
 
 
+class Versions(ExportTest):
+    def test_the_current_version_changes_neither_unasked_nor_untold(self):
+        def put(key, body, **more):
+            return old.put_object(**self.at(key), Body=body, **more)["VersionId"]
+
+        def delete(key, **version):
+            return old.delete_object(**self.at(key), **version)["VersionId"]
+
+        old.create_bucket(Bucket=self.bucket, ObjectLockEnabledForBucket=True)
+        gone = [(key, put(key, b"old")) for key in ("rolled back", "uploaded again", "trimmed")]
+        put("rolled back", b"bad")
+        delete("uploaded again")
+        put("trimmed", b"new", ObjectLockLegalHoldStatus="ON")
+        put("deleted", b"old")
+        gone += [("deleted", delete("deleted")), ("deleted", put("deleted", b"new"))]
+        put("behind", b"old")
+        gone += [("behind", put("behind", b"new"))]
+        self.export()
+        exported = facts(old, self.bucket)
+        for key, version in gone:
+            delete(key, VersionId=version)
+        put("rolled back", b"old")
+        put("uploaded again", b"old")
+        delete("deleted")
+        before = facts(old, self.bucket)
+        done = cairn("admin", "--cluster", os.environ["CAIRN_OLD_CLUSTER"], "put-back", self.folder)
+        self.assertIn("Keys put back: 1. Already there: 0. Left: 4.", done.stdout)
+        self.assertEqual(facts(old, self.bucket) | {"behind": None}, before | {"behind": None})
+        self.assertEqual(old.get_object(**self.at("behind"))["Body"].read(), b"new")
+
+        # The other cluster's bucket is empty, and refuses a legal hold.
+        self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"})
+        next(self.folder.glob("bucket-*/rolled back")).write_bytes(b"baD")
+        done = cairn("admin", "put-back", self.folder)
+        self.assertIn("Keys put back: 3. Already there: 0. Left: 1. Unfinished: 1.", done.stdout)
+        self.assertRegex(done.stdout, 'unfinished: "trimmed".* wrote 1 of 2 versions, which made the old version .* current')
+        self.assertEqual({key: self.read(key) for key in self.keys()}, {"behind": b"new", "deleted": b"new", "trimmed": b"old"})
+        self.s3.put_object_lock_configuration(Bucket=self.bucket, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
+        self.put_back((1, 0, 0), "--overwrite", "--only", f"{self.bucket}/trimmed")
+        self.assertEqual(facts(self.s3, self.bucket)["trimmed"], exported["trimmed"])
+
+
 class EarlierRelease(ExportTest):
     def test_tags_that_were_kept_apart_come_back(self):
         self.export()

@@ -9,12 +9,13 @@ use std::path::{Component, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use aws_lc_rs::digest::{self, SHA256};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use self::plan::Leave;
-use super::client::PutBackSession;
+use super::client::{InDoubt, PutBackSession};
 use super::{AdminArgs, AdminClient};
 use crate::admin::api::Status;
 use crate::admin::put_back::Request;
@@ -38,16 +39,26 @@ pub struct PutBackArgs {
 struct Outcome {
     put_back: usize,
     already_there: usize,
+    /// Those that are as they were.
     left: usize,
     /// Which were left, and why.
     reasons: Vec<String>,
+    /// Which were or may have been changed before a failure, and how.
+    unfinished: Vec<String>,
+}
+
+/// What became of a key that was not left.
+enum Progress {
+    AlreadyThere,
+    PutBack,
+    Unfinished(String),
 }
 
 /// The versions of each key of one bucket, oldest first.
 type Keys = BTreeMap<String, Vec<Line>>;
 
 impl PutBackArgs {
-    /// Fails if anything is left. To run it again repeats nothing.
+    /// Fails if anything is left or unfinished. To run it again repeats nothing.
     pub fn run(&self, args: &AdminArgs, client: &AdminClient, status: &Status) -> Result<ExitCode> {
         let (summary, buckets) = self.load()?;
         let bar = ProgressBar::new(buckets.values().map(|keys| keys.len() as u64).sum());
@@ -66,8 +77,11 @@ impl PutBackArgs {
             let work = |session| {
                 for (key, lines) in std::iter::from_fn(|| queue.lock().next()) {
                     match self.put_back(session, bucket, key, lines) {
-                        Ok(true) => outcome.lock().put_back += 1,
-                        Ok(false) => outcome.lock().already_there += 1,
+                        Ok(Progress::PutBack) => outcome.lock().put_back += 1,
+                        Ok(Progress::AlreadyThere) => outcome.lock().already_there += 1,
+                        Ok(Progress::Unfinished(how)) => {
+                            outcome.lock().unfinished.push(format!("{key:?} in {bucket}: {how}"))
+                        }
                         Err(why) => {
                             outcome.lock().leave(1, format!("{key:?} in {bucket}: {why:#}"))
                         }
@@ -81,12 +95,20 @@ impl PutBackArgs {
         bar.finish_and_clear();
         let mut outcome = outcome.into_inner();
         outcome.reasons.sort();
-        let Outcome { put_back, already_there, left, reasons } = &outcome;
+        outcome.unfinished.sort();
+        let Outcome { put_back, already_there, left, reasons, unfinished } = &outcome;
         let mut text = String::from_iter(reasons.iter().map(|reason| format!("left: {reason}\n")));
+        text.extend(unfinished.iter().map(|how| format!("unfinished: {how}\n")));
         text +=
             &format!("Keys put back: {put_back}. Already there: {already_there}. Left: {left}.");
+        if !unfinished.is_empty() {
+            text += &format!(
+                " Unfinished: {}. Look at those now. To finish one may take --overwrite.",
+                unfinished.len()
+            );
+        }
         args.show(&outcome, text)?;
-        Ok(if *left == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(if *left == 0 && unfinished.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
     /// Reads the whole list before anything is written.
@@ -134,18 +156,20 @@ impl PutBackArgs {
         Ok((summary, buckets))
     }
 
-    /// Returns whether anything had to be written.
+    /// An error means that the key is as it was.
     fn put_back(
         &self,
         session: &PutBackSession,
         bucket: &str,
         key: &str,
         lines: &[Line],
-    ) -> Result<bool> {
+    ) -> Result<Progress> {
         let held = session.holdings(bucket, key)?;
         let steps = plan::steps(lines, &held, self.leave)?;
+        // The node checks each file too, but too late for the writes before it.
+        steps.iter().skip(1).try_for_each(|line| self.check_file(line))?;
         let mut over = held.versions.first().and_then(|it| it.order.clone());
-        for line in &steps {
+        for (done, line) in steps.iter().enumerate() {
             let object = line.description.clone().zip(line.sha256.clone());
             let request = Request {
                 bucket: bucket.into(),
@@ -154,18 +178,51 @@ impl PutBackArgs {
                 keep_versions: held.keeps_versions,
                 object,
             };
-            over = match &line.file {
-                None => session.write(&request, io::empty())?,
-                Some(file) => {
-                    let is_inside = file.components().all(|it| matches!(it, Component::Normal(_)));
-                    ensure!(is_inside, "{file:?} is outside the export");
-                    let opened =
-                        File::open(self.folder.join(file)).with_context(|| format!("{file:?}"))?;
-                    session.write(&request, opened)?
-                }
+            let written = self.open(line).and_then(|file| match file {
+                None => session.write(&request, io::empty()),
+                Some(file) => session.write(&request, file),
+            });
+            over = match written {
+                Ok(order) => order,
+                Err(why) if done == 0 && !why.is::<InDoubt>() => return Err(why),
+                Err(why) => return Ok(Progress::cut_short(&steps, done, &why)),
             };
         }
-        Ok(!steps.is_empty())
+        Ok(if steps.is_empty() { Progress::AlreadyThere } else { Progress::PutBack })
+    }
+
+    /// A delete marker has no file.
+    fn open(&self, line: &Line) -> Result<Option<File>> {
+        let Some(file) = &line.file else { return Ok(None) };
+        let is_inside = file.components().all(|it| matches!(it, Component::Normal(_)));
+        ensure!(is_inside, "{file:?} is outside the export");
+        File::open(self.folder.join(file)).map(Some).with_context(|| format!("{file:?}"))
+    }
+
+    fn check_file(&self, line: &Line) -> Result<()> {
+        let Some(file) = self.open(line)? else { return Ok(()) };
+        let (mut file, mut digest) = (BufReader::new(file), digest::Context::new(&SHA256));
+        while !file.fill_buf()?.is_empty() {
+            digest.update(file.buffer());
+            file.consume(file.buffer().len());
+        }
+        let is_intact = line.sha256 == Some(hex::encode(digest.finish()));
+        ensure!(
+            is_intact,
+            "the file of version {} has changed since it was exported",
+            line.version_id
+        );
+        Ok(())
+    }
+}
+
+impl Progress {
+    fn cut_short(steps: &[&Line], done: usize, why: &anyhow::Error) -> Self {
+        let current = steps[..done].last().map_or_else(String::new, |last| match &last.file {
+            Some(file) => format!(", which made the old version {file:?} current"),
+            None => ", which made an old delete marker current".into(),
+        });
+        Self::Unfinished(format!("wrote {done} of {} versions{current}; {why:#}", steps.len()))
     }
 }
 

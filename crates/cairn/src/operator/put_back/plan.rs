@@ -1,7 +1,8 @@
 //! Which of a key's exported versions to write, given those that the cluster has.
 //!
 //! A version that is put back gets a new id. So it is known by what it is, and a second run finds
-//! what the first has written.
+//! what the first has written. A client may have written the same, so such a likeness is a reason to
+//! skip a line, and never one to write.
 
 use anyhow::{Result, ensure};
 use cairn_cluster::{ObjectLock, VersionId};
@@ -13,7 +14,7 @@ use crate::offline::listing::Line;
 // at what was left. No gain was measured. See `journal/putting-an-export-back.md`.
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Leave {
-    /// Also where the cluster has something else under the key. Without versioning that is destroyed
+    /// Also where the cluster has something under the key that may be newer. Without versioning that is destroyed
     #[arg(long)]
     overwrite: bool,
     /// Also what may have been deleted: disputed objects, and those of removed buckets
@@ -34,6 +35,11 @@ pub fn steps<'a>(lines: &'a [Line], held: &Holdings, leave: Leave) -> Result<Vec
         let is_on_top = steps.is_empty() && stands_for(&held.versions[0], &lines[newest]);
         steps.extend((!is_on_top).then_some(newest));
     }
+    // A run may end after any write, so even the first must be newer than what it covers.
+    let is_older = |it: &Held| {
+        steps.first().is_some_and(|&first| lines[..first].iter().any(|line| is_original(it, line)))
+    };
+    let mut hits_another = !held.versions.first().is_none_or(is_older);
     let steps = Vec::from_iter(steps.into_iter().map(|nth| &lines[nth]));
     if steps.is_empty() {
         return Ok(steps);
@@ -43,7 +49,6 @@ pub fn steps<'a>(lines: &'a [Line], held: &Holdings, leave: Leave) -> Result<Vec
         leave.disputed || steps.iter().all(|it| !it.disputed),
         "it may have been deleted; add --disputed to put it back"
     );
-    let mut hits_another = current == Some(None);
     if !held.keeps_versions {
         // Each write then replaces the null version.
         let null =
@@ -57,7 +62,7 @@ pub fn steps<'a>(lines: &'a [Line], held: &Holdings, leave: Leave) -> Result<Vec
     }
     ensure!(
         leave.overwrite || !hits_another,
-        "the cluster has something else there, which may be newer; add --overwrite to put this over it"
+        "what the cluster has there may be newer than what it lacks; add --overwrite to write over it"
     );
     Ok(steps)
 }
@@ -75,6 +80,13 @@ fn twins(lines: &[Line], held: &[Held]) -> Vec<Option<usize>> {
         }
     }
     twins
+}
+
+/// Whether `held` is the very write that `line` was exported from. All null versions have one id.
+fn is_original(held: &Held, line: &Line) -> bool {
+    held.version_id == line.version_id
+        && (!is_null(&held.version_id) || held.order.as_ref() == Some(&line.order))
+        && stands_for(held, line)
 }
 
 fn stands_for(held: &Held, line: &Line) -> bool {
@@ -107,10 +119,10 @@ mod tests {
 
     const OVERWRITE: Leave = Leave { overwrite: true, disputed: false };
 
-    /// A letter is an object, and a dash a delete marker.
+    /// A letter is an object, and a dash a delete marker. A capital that is held has its line's id.
     fn description(version: char) -> Option<ObjectDescription> {
         let mut description = ObjectDescription::default();
-        description.etag = version.into();
+        description.etag = version.to_ascii_lowercase().into();
         (version != '-').then_some(description)
     }
 
@@ -122,11 +134,12 @@ mod tests {
             description: description(it),
             disputed: it == '?',
             order: it.into(),
+            version_id: it.into(),
             ..Line::default()
         }));
         let id = if keeps_versions { "new" } else { "null" };
         let versions = held.chars().rev().map(|it| Held {
-            version_id: id.into(),
+            version_id: if it.is_uppercase() { it.to_ascii_lowercase().into() } else { id.into() },
             order: None,
             description: description(it),
         });
@@ -147,7 +160,17 @@ mod tests {
             ("a", "a-", true, Some(""), Some("")),
             ("ab", "ax", true, None, Some("b")),
             ("ab", "a-", true, None, Some("b")),
-            ("abc", "ac", true, Some("bc"), Some("bc")),
+            ("abc", "", true, Some("abc"), Some("abc")),
+            ("abc", "A", true, Some("bc"), Some("bc")),
+            // A client may have written these since.
+            ("ab", "Ba", true, None, Some("b")),
+            ("a-", "-a", true, None, Some("-")),
+            ("a-b", "A-", true, None, Some("b")),
+            ("ab", "a", true, None, Some("b")),
+            // An older version would be current, for a while or for good.
+            ("ab", "B", true, None, Some("ab")),
+            ("abc", "B", true, None, Some("ac")),
+            ("abc", "ac", true, None, Some("bc")),
         ] {
             let found =
                 [Leave::default(), OVERWRITE].map(|it| plan(exported, held, keeps_versions, it));
