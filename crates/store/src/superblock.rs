@@ -41,7 +41,7 @@ pub fn area_offsets(disk_bytes: u64) -> [u64; 2] {
 }
 
 /// Where the four copies lie.
-pub fn copy_offsets(disk_bytes: u64) -> [u64; 4] {
+pub fn copy_offsets(disk_bytes: u64) -> [u64; Superblock::COPIES] {
     let [first, second] = area_offsets(disk_bytes);
     [first, second, first + COPY_BYTES as u64, second + COPY_BYTES as u64]
 }
@@ -87,6 +87,8 @@ pub struct Superblock {
 }
 
 impl Superblock {
+    pub const COPIES: usize = 4;
+
     /// The contents of a superblock area.
     pub fn encode_area(&self) -> Bytes {
         area_with(&codec::encode(self))

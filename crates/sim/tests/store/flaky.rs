@@ -1,7 +1,7 @@
 //! Reads that go wrong for a while, on a disk whose bytes are intact. Nothing may be lost by it.
 
 use bytes::Bytes;
-use cairn_disk::{Faults, Priority};
+use cairn_disk::{Faults, Image, Priority};
 use cairn_sim::store::Crash;
 use cairn_store::*;
 
@@ -86,12 +86,11 @@ fn with_an_object_to_move() -> (Fixture, Bytes) {
     (disk, bytes)
 }
 
-fn misread_the_next_victim(disk: &Fixture) {
+fn await_the_next_victim(disk: &Fixture) {
     disk.store.reclaim();
     while !disk.store.stats().moving {
         assert!(disk.rig.step(), "there is no victim");
     }
-    disk.rig.disk().set_faults(MISREAD);
 }
 
 fn place(disk: &Fixture) -> u64 {
@@ -103,7 +102,8 @@ fn gc_does_not_take_a_wrong_read_for_the_chunk_and_goes_on_once_the_spell_is_ove
     for during in (1..40).chain([1_000]) {
         let (mut disk, bytes) = with_an_object_to_move();
         let before = place(&disk);
-        misread_the_next_victim(&disk);
+        await_the_next_victim(&disk);
+        disk.rig.disk().set_faults(MISREAD);
         while disk.rig.disk().counters().flips < during && disk.store.stats().moving {
             if !disk.rig.step() {
                 disk.store.tick();
@@ -133,9 +133,10 @@ fn tick_with_a_weak_sector(disk: &Fixture, offset: u64) {
 #[test]
 fn gc_has_a_chunk_repaired_whose_reads_never_agree_and_then_needs_it_no_more() {
     let (disk, bytes) = with_an_object_to_move();
+    let before = place(&disk);
     disk.store.reclaim();
     tick_with_a_weak_sector(&disk, disk.find(&bytes[..20])[0]);
-    assert!(disk.store.stats().moving && disk.stat("k").unwrap().unwrap().is_damaged());
+    assert!(place(&disk) == before && disk.stat("k").unwrap().unwrap().is_damaged());
     disk.put("k", 1, &bytes).unwrap();
     disk.tick();
     assert!(!disk.store.stats().moving);
@@ -143,14 +144,73 @@ fn gc_has_a_chunk_repaired_whose_reads_never_agree_and_then_needs_it_no_more() {
 }
 
 #[test]
-fn a_store_stops_rather_than_wait_for_ever_for_reads_to_agree() {
-    let (mut disk, bytes) = with_an_object_to_move();
-    let (before, weak) = (place(&disk), disk.find(&bytes[..20])[0]);
+fn a_weak_sector_is_left_where_it_is_and_stops_no_writes() {
+    let (disk, bytes) = with_an_object_to_move();
+    let (before, offset) = (place(&disk), disk.find(&bytes[..20])[0]);
     disk.store.reclaim();
-    (0..1_000).for_each(|_| tick_with_a_weak_sector(&disk, weak));
+    let mut weak = (offset..offset + 100).cycle();
+    for nth in 0..700 {
+        tick_with_a_weak_sector(&disk, offset);
+        // Something stays in each extent, so that none comes free without a move.
+        let (name, len) = if nth % 3 == 0 { (nth, 600) } else { (1, 5_000) };
+        let mut put =
+            std::pin::pin!(disk.store.put(header(name, nth + 1), blocks(&body(nth + 2, len))));
+        let written = (1..100_000).find_map(|step| {
+            disk.flip(weak.next().unwrap());
+            if step % 1_000 == 0 {
+                disk.store.tick();
+            }
+            disk.rig.drive(&mut put, 1)
+        });
+        assert_eq!(written, Some(Ok(Written::Applied)), "put {nth}");
+    }
+    assert!(disk.store.stats().moved_bytes > 0);
+    assert_eq!(place(&disk), before);
+    disk.audit();
+}
+
+#[test]
+fn gc_comes_back_to_a_sector_that_was_weak_for_a_while() {
+    let (disk, bytes) = with_an_object_to_move();
+    let before = place(&disk);
+    disk.store.reclaim();
+    tick_with_a_weak_sector(&disk, disk.find(&bytes[..20])[0]);
+    assert_eq!(place(&disk), before);
+    (0..60).for_each(|_| disk.tick());
+    disk.store.reclaim();
+    disk.tick();
+    assert_ne!(place(&disk), before);
+}
+
+/// Garbage collection meets a drive that reads as zeros for so many `ticks`.
+fn collect_in_a_spell_of_zeros(disk: &Fixture, ticks: u32) {
+    await_the_next_victim(disk);
+    let image = disk.rig.disk().snapshot();
+    disk.rig.disk().swap_medium(Image::default());
+    (0..ticks).for_each(|_| disk.tick());
+    disk.rig.disk().swap_medium(image);
+}
+
+#[test]
+fn gc_waits_out_a_spell_in_which_the_whole_drive_reads_as_zeros() {
+    let (disk, bytes) = with_an_object_to_move();
+    let before = place(&disk);
+    collect_in_a_spell_of_zeros(&disk, 100);
+    assert_eq!(disk.store.stats().moved_bytes, 0);
+    disk.tick();
+    assert!(place(&disk) != before && !disk.stat("k").unwrap().unwrap().is_damaged());
+    assert!(disk.get("k") == Ok(Some(bytes)));
+}
+
+#[test]
+fn a_store_stops_rather_than_wait_for_ever_for_its_drive_to_read_rightly() {
+    let (mut disk, bytes) = with_an_object_to_move();
+    let before = place(&disk);
+    collect_in_a_spell_of_zeros(&disk, 1_000);
     assert!(matches!(disk.stat("k"), Err(Error::Failed(_))));
     disk.restart(Crash::Power).unwrap();
     assert_eq!(place(&disk), before);
+    assert!(disk.get("k") == Ok(Some(bytes)));
 }
 
 #[test]

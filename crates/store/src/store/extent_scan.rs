@@ -3,14 +3,15 @@
 //!
 //! A block that cannot be read is moved as zeros, and its extent reset. So after each failed read
 //! comes a *control read* elsewhere. If those fail too, the fault is not the chunk's, and the store
-//! stops rather than destroy everything that it scans.
+//! stops rather than destroy everything that it scans. Garbage collection makes one after each wrong
+//! read too, and holds nothing against a block unless that one verifies.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_disk::Priority;
 
 use super::reverse_index::ReverseIndex;
-use super::scanned::Scanned;
+use super::scanned::{Blame, Scanned};
 use super::walks::Job;
 use super::{Reading, Store};
 use crate::Edge;
@@ -19,6 +20,7 @@ use crate::entry::Entry;
 use crate::extent::Role;
 use crate::place::{ExtentId, Place};
 use crate::probe::{ATTEMPTS, MOST_READINGS};
+use crate::superblock::Superblock;
 use crate::tuning::{REVERSE_INDEX_SHARE, reverse_index_entries};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,8 +39,10 @@ enum Target {
 
 struct InFlight {
     target: Target,
-    /// The read of that has failed, and this copy of the superblock is being read.
+    /// The read of that went wrong, and this copy of the superblock is being read.
     control: Option<usize>,
+    /// One of these reads gave bytes, though not the right ones.
+    has_answered: bool,
 }
 
 #[derive(Default)]
@@ -182,31 +186,44 @@ impl Store {
     pub(super) fn handle_scan_read(&mut self, purpose: Purpose, sectors: Option<Sectors>) {
         let geometry = self.medium.geometry;
         let scanner = self.scanner(purpose);
-        let Some(InFlight { target, control }) = scanner.reading.take() else { return };
-        let Some(sectors) = sectors else {
-            let nth = control.map_or(0, |nth| nth + 1);
-            scanner.reading = Some(InFlight { target, control: Some(nth) });
-            return self.read_control(
-                nth,
-                self.scan_priority(purpose),
-                Reading::ExtentScan(purpose),
-            );
+        let Some(InFlight { target, control, has_answered }) = scanner.reading.take() else {
+            return;
         };
-        match (target, control) {
-            (Target::Stretch, _) => {
-                let read = control.is_none().then_some(&sectors);
-                scanner.stretch.iter_mut().for_each(|it| it.take_stretch(read, &geometry));
+        let (sectors, stretch) = (sectors.as_ref(), &mut scanner.stretch);
+        let has_answered = has_answered || sectors.is_some();
+        let wants_control = match (target, control) {
+            (Target::Stretch, None) => {
+                stretch.iter_mut().for_each(|it| it.take_stretch(sectors, &geometry));
+                !has_answered
             }
-            (Target::Block(nth), None) => scanner.stretch[nth].take_block(&sectors, &geometry),
-            (Target::Block(nth), Some(control)) => scanner.stretch[nth].take_failure(control),
+            (Target::Block(nth), None) => {
+                let has_verified = stretch[nth].take_block(sectors, &geometry);
+                !has_answered || (!has_verified && purpose == Purpose::Gc)
+            }
+            (_, Some(copy)) => {
+                let has_verified = sectors.is_some_and(|it| Superblock::decode(&it.bytes).is_ok());
+                // Wrong answers do not stop the store: a drive that gives zeros would reopen as blank.
+                let is_over = has_verified || (has_answered && copy + 1 == Superblock::COPIES);
+                if let (true, Target::Block(nth)) = (is_over, target) {
+                    stretch[nth].take_control(has_verified.then_some(copy));
+                }
+                !is_over
+            }
+        };
+        if wants_control {
+            let copy = control.map_or(0, |copy| copy + 1);
+            scanner.reading = Some(InFlight { target, control: Some(copy), has_answered });
+            let priority = self.scan_priority(purpose);
+            return self.read_control(copy, priority, Reading::ExtentScan(purpose));
         }
         // A fault that passes must not cost a block, and one bad sector must not cost its neighbours.
         let mut doubtful = scanner.stretch.iter().enumerate().filter(|(_, it)| it.is_doubtful());
         let next = match purpose {
             // It cannot get past a chunk that stays doubtful.
-            Purpose::Gc => {
-                doubtful.next().and_then(|(nth, it)| Some((nth, it.to_reread(MOST_READINGS)?)))
-            }
+            Purpose::Gc => doubtful
+                .next()
+                .filter(|(_, it)| it.blame() != Blame::Drive)
+                .and_then(|(nth, it)| Some((nth, it.to_reread(MOST_READINGS)?))),
             Purpose::Scrub => doubtful.find_map(|(nth, it)| Some((nth, it.to_reread(ATTEMPTS)?))),
         };
         if let Some((nth, slot)) = next {
@@ -230,7 +247,8 @@ impl Store {
     }
 
     fn read_for_scan(&mut self, purpose: Purpose, target: Target, (start, end): (Place, Place)) {
-        self.scanner(purpose).reading = Some(InFlight { target, control: None });
+        self.scanner(purpose).reading =
+            Some(InFlight { target, control: None, has_answered: false });
         // Chunks that are still in the log may be on their way to the disk.
         let extent = &self.medium.extents[start.extent];
         let after =

@@ -15,6 +15,7 @@ use std::collections::VecDeque;
 use cairn_disk::{Activity, Buffer, IoError};
 
 use super::extent_scan::{ExtentScanner, Purpose};
+use super::scanned::Blame;
 use super::space::Need;
 use super::{Output, Store};
 use crate::chunk::Chunk;
@@ -26,7 +27,7 @@ use crate::scheduler::Dependency;
 use crate::tuning::MOVES_IN_FLIGHT;
 use crate::{Edge, Event, Key};
 
-/// After so many ticks in a row at one chunk whose reads disagree, the store stops.
+/// After so many ticks in a row of waiting for right reads, the store stops.
 const MOST_TICKS_IN_DOUBT: u32 = 600;
 
 /// Chunks that were copied together, and whose owners do not know yet.
@@ -142,7 +143,7 @@ impl Store {
     /// Takes one step, and returns whether there was one to take.
     fn step_gc(&mut self) -> bool {
         if let Some(doubtful) = self.gc.scanner.stretch.iter().find(|it| it.is_doubtful()) {
-            self.put_off_stretch(doubtful.chunk);
+            self.put_off_stretch(doubtful.chunk, doubtful.blame());
             true
         } else if !self.gc.scanner.stretch.is_empty() {
             self.gc.ticks_in_doubt = 0;
@@ -160,17 +161,24 @@ impl Store {
         }
     }
 
-    /// Has the stretch read again after the next tick. By then the fault may have passed, or a repair
-    /// may have replaced the `doubtful` chunk. To turn to other victims meanwhile could use up the free
-    /// extents, and empty none.
-    fn put_off_stretch(&mut self, doubtful: Chunk) {
-        self.gc.scanner.at = Some(std::mem::take(&mut self.gc.scanner.stretch)[0].chunk.place);
-        self.gc.awaits_tick = true;
-        self.gc.ticks_in_doubt += 1;
-        if self.gc.ticks_in_doubt > MOST_TICKS_IN_DOUBT {
-            return self.fail(IoError("a block differs each time that it is read".into()));
+    /// Leaves the stretch where it is, until the fault has passed or a repair has replaced the
+    /// `doubtful` chunk. Only the fault of a sector lets other victims go first, and only while there
+    /// is room to empty one: victims that are left half moved use up free extents, and free none.
+    fn put_off_stretch(&mut self, doubtful: Chunk, blame: Blame) {
+        let start = std::mem::take(&mut self.gc.scanner.stretch)[0].chunk.place;
+        if blame == Blame::Sector && self.soon_free_extents() > self.reserve_for(Need::GcOutput) {
+            (self.gc.scanner.at, self.gc.ticks_in_doubt) = (None, 0);
+            self.victims.set_aside(start.extent);
+            self.medium.extents.unpin(start.extent);
+        } else {
+            (self.gc.scanner.at, self.gc.awaits_tick) = (Some(start), true);
+            self.gc.ticks_in_doubt += 1;
         }
-        self.report_scanned(Purpose::Gc, std::iter::once(doubtful));
+        if self.gc.ticks_in_doubt > MOST_TICKS_IN_DOUBT {
+            self.fail(IoError("its reads keep giving wrong bytes".into()));
+        } else if blame != Blame::Drive {
+            self.report_scanned(Purpose::Gc, std::iter::once(doubtful));
+        }
     }
 
     /// Writes as much of the stretch that was read as fits in the GC output extent, or takes a

@@ -1,7 +1,8 @@
 //! Piecing a chunk together from reads that may go wrong.
 //!
 //! A block that has verified in any read is kept. One that never does is called damaged only once
-//! the disk keeps giving the same answer for it, since garbage collection then destroys the original.
+//! the disk keeps giving the same answer for it, and right answers elsewhere, since garbage
+//! collection then destroys the original.
 
 use std::collections::VecDeque;
 
@@ -9,27 +10,44 @@ use bytes::{Bytes, BytesMut};
 
 use crate::Geometry;
 use crate::chunk::{Chunk, Sectors, Slot};
+use crate::probe::MOST_READINGS;
 
-/// So many equal answers in a row show what the medium holds. A failure counts only with a control
-/// read that succeeds, so random errors at any rate pass for a bad sector once in 4^12 times at most.
+/// So many equal answers in a row show what the medium holds. Each counts only with a control read
+/// that verifies, so random faults at any rate pass for a bad sector once in 4^12 times at most.
 const EQUAL_ANSWERS: u8 = 12;
 
-/// What a read of one block gave.
-#[derive(PartialEq)]
-enum Answer {
-    Wrong(Bytes),
-    /// It failed, and the control read of this copy of the superblock was the first that did not.
-    Failed {
-        control: usize,
-    },
+/// The last of a series, and how often it has come in a row.
+#[derive(Default)]
+struct Streak<T> {
+    last: T,
+    length: u8,
 }
 
-/// The reads of one block alone.
+impl<T: PartialEq> Streak<T> {
+    fn note(&mut self, next: T) {
+        self.length = if self.last == next { self.length + 1 } else { 1 };
+        self.last = next;
+    }
+}
+
+/// The reads of one block alone, none of which has verified.
 #[derive(Default)]
 struct Rereads {
     count: u8,
-    last: Option<Answer>,
-    equal_in_a_row: u8,
+    /// The wrong bytes, or `None` for a failure.
+    answers: Streak<Option<Bytes>>,
+    /// Which copy of the superblock was the first to verify after each, if any did.
+    controls: Streak<Option<usize>>,
+}
+
+/// Why a block stays in doubt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Blame {
+    /// The last control read did not verify either.
+    Drive,
+    /// Its answers differ, though the control reads verified alike all the while.
+    Sector,
+    Unclear,
 }
 
 /// A chunk, and the best that could be read of it.
@@ -63,8 +81,13 @@ impl Scanned {
         self.doubtful.front().copied().filter(|_| self.rereads.count < most_reads)
     }
 
-    /// Takes a read of [that block](Self::to_reread).
-    pub fn take_block(&mut self, sectors: &Sectors, geometry: &Geometry) {
+    /// Takes a read of [that block](Self::to_reread), and returns whether it verified.
+    pub fn take_block(&mut self, sectors: Option<&Sectors>, geometry: &Geometry) -> bool {
+        self.rereads.count += 1;
+        let Some(sectors) = sectors else {
+            self.rereads.answers.note(None);
+            return false;
+        };
         let slot = self.doubtful[0];
         let stored = sectors.slice(slot.place, slot.end().offset - slot.place.offset);
         let stored = stored.unwrap_or_default();
@@ -73,24 +96,30 @@ impl Scanned {
         let offset = (slot.place.offset - self.chunk.place.offset) as usize;
         bytes[offset..][..stored.len()].copy_from_slice(&stored);
         self.bytes = bytes.freeze();
-        match slot.verify(sectors) {
-            Some(_) => self.end_doubt(),
-            None => self.note(Answer::Wrong(stored)),
+        let has_verified = slot.verify(sectors).is_some();
+        match has_verified {
+            true => self.end_doubt(),
+            false => self.rereads.answers.note(Some(stored)),
+        }
+        has_verified
+    }
+
+    /// After a bad read of that block, this copy of the superblock was the first to verify.
+    pub fn take_control(&mut self, copy: Option<usize>) {
+        let Rereads { answers, controls, .. } = &mut self.rereads;
+        controls.note(copy);
+        if copy.is_some() && answers.length.min(controls.length) >= EQUAL_ANSWERS {
+            self.has_damage = true;
+            self.end_doubt();
         }
     }
 
-    /// A read of that block has failed, and then that of the `control`th superblock has succeeded.
-    pub fn take_failure(&mut self, control: usize) {
-        self.note(Answer::Failed { control });
-    }
-
-    fn note(&mut self, answer: Answer) {
-        let Rereads { count, last, equal_in_a_row } = &mut self.rereads;
-        *equal_in_a_row = if last.as_ref() == Some(&answer) { *equal_in_a_row + 1 } else { 1 };
-        (*count, *last) = (*count + 1, Some(answer));
-        if *equal_in_a_row == EQUAL_ANSWERS {
-            self.has_damage = true;
-            self.end_doubt();
+    /// For the first doubtful block.
+    pub fn blame(&self) -> Blame {
+        match self.rereads.controls {
+            Streak { last: None, length: 1.. } => Blame::Drive,
+            Streak { last: Some(_), length: MOST_READINGS.. } => Blame::Sector,
+            _ => Blame::Unclear,
         }
     }
 

@@ -288,6 +288,7 @@ impl Store {
         } else if !self.compactions.compact_all_if_useful()
             && !self.start_compaction(Room::Untried)
             && !self.lend_to_gc()
+            && !self.victims.take_back()
         {
             // Only a delete can still help, so it may have what a compaction was being saved for.
             self.last_resort = self.medium.extents.free_count() > self.checkpoint_extents() + 1;

@@ -13,6 +13,9 @@ use crate::place::{ExtentId, Place};
 use crate::policy::PaddingBudget;
 use crate::{Control, Policy};
 
+/// After so many ticks, the victims that were set aside are tried again.
+const TICKS_ASIDE: u32 = 60;
+
 #[derive(Default)]
 pub struct Victims {
     /// How many more to take from the present reverse index before choosing afresh.
@@ -29,6 +32,10 @@ pub struct Victims {
     miscounted: BTreeSet<ExtentId>,
     /// Extents whose moves would take more than they free until the index is compacted.
     unprofitable: BTreeSet<ExtentId>,
+    /// Extents with a weak sector under a live chunk, which a later read may yet get right.
+    aside: BTreeSet<ExtentId>,
+    /// Since the last of those was found.
+    ticks_aside: u32,
 }
 
 impl Victims {
@@ -40,6 +47,29 @@ impl Victims {
 
     pub fn forget(&mut self, extent: ExtentId) {
         self.unprofitable.remove(&extent);
+        self.aside.remove(&extent);
+    }
+
+    pub fn set_aside(&mut self, extent: ExtentId) {
+        self.aside.insert(extent);
+        self.ticks_aside = 0;
+    }
+
+    pub fn tick(&mut self) {
+        self.ticks_aside = self.ticks_aside.saturating_add(1);
+        if self.ticks_aside == TICKS_ASIDE {
+            self.take_back();
+        }
+    }
+
+    /// Lets those that were set aside be tried again, but not within a tick. Returns whether any are.
+    pub fn take_back(&mut self) -> bool {
+        let is_due = self.ticks_aside > 0 && !self.aside.is_empty();
+        if is_due {
+            self.aside.clear();
+            self.none_at = None;
+        }
+        is_due
     }
 }
 
@@ -165,6 +195,7 @@ impl Store {
             (table[*id].role == Role::Closed || (takes_split && table[*id].role == Role::Split))
                 && (1..geometry.packed_bytes().into()).contains(&table[*id].needed_bytes())
                 && !self.victims.miscounted.contains(id)
+                && !self.victims.aside.contains(id)
                 && !(owes && self.victims.unprofitable.contains(id))
         };
         let mut ranked: Vec<_> =
