@@ -17,3 +17,5 @@ Each answer now counts together with which control read verified after it. That 
 To count only failures whose first control read succeeds would never end on a disk whose first superblock is unreadable.
 
 A wrong guess: that one flipped bit in every read would keep the simulator's blocks from ever verifying. They are no longer than a sector, so half of the flips miss them. The tests of the wait change the bytes between reads.
+
+Another: that rereading could end as soon as no superblock verified once. On flaky disks that happens by chance, and writers then waited for a tick in 3 of 16,000 runs.

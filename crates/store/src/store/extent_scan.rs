@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cairn_disk::Priority;
 
 use super::reverse_index::ReverseIndex;
-use super::scanned::{Blame, Scanned};
+use super::scanned::Scanned;
 use super::walks::Job;
 use super::{Reading, Store};
 use crate::Edge;
@@ -220,10 +220,9 @@ impl Store {
         let mut doubtful = scanner.stretch.iter().enumerate().filter(|(_, it)| it.is_doubtful());
         let next = match purpose {
             // It cannot get past a chunk that stays doubtful.
-            Purpose::Gc => doubtful
-                .next()
-                .filter(|(_, it)| it.blame() != Blame::Drive)
-                .and_then(|(nth, it)| Some((nth, it.to_reread(MOST_READINGS)?))),
+            Purpose::Gc => {
+                doubtful.next().and_then(|(nth, it)| Some((nth, it.to_reread(MOST_READINGS)?)))
+            }
             Purpose::Scrub => doubtful.find_map(|(nth, it)| Some((nth, it.to_reread(ATTEMPTS)?))),
         };
         if let Some((nth, slot)) = next {
