@@ -198,7 +198,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [One source of time](one-source-of-time.md) | Each node saves a count of the time, which alone may destroy by age or end a lock. |
 | [When a version stops being current](when-a-version-stops-being-current.md) | Disks note what arrives late. |
 | [Pinning the null version](pinning-the-null-version.md) | One that is written again keeps its place. |
-| [Reads that disagree](reads-that-disagree.md) | Garbage collection waits, and moves a bad block only after twelve equal answers. |
+| [Reads that disagree](reads-that-disagree.md) | Garbage collection waits for a drive that misreads, goes round a weak sector, and moves a bad block only after twelve equal answers. |
 | [A failed put without a quorum](a-failed-put-without-a-quorum.md) | The hand-over goes by the marks. One case is open. |
 | [Putting an export back](putting-an-export-back.md) | An export has the whole object, and a command restores it. |
 | [Room at 85% full](room-at-85-percent.md) | Shared chunks count once, and puts go on without a nearly full disk. |

@@ -83,6 +83,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A put and the removal of its bucket both succeed](a-put-and-the-removal-of-its-bucket-both-succeed.md) | fixed |
 | [Through nginx, a stream that is tried again is still stored empty](nginx-gives-a-spent-stream-a-length.md) | fixed |
 | [Clocks that leap back destroy objects, uploads and default locks](clocks-that-leap-back.md) | **partly fixed** |
+| [Garbage collection believes a drive that reads as zeros for a while](garbage-collection-believes-a-drive-that-reads-as-zeros.md) | fixed |
 
 ## Wrong answers
 
@@ -153,6 +154,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [One old disk brings a removed bucket back](one-old-disk-brings-a-removed-bucket-back.md) | **open** |
 | [AWS CLI 2 exits with 0 when a failed copy's connection is cut](a-cut-copy-misleads-the-aws-cli.md) | fixed |
 | [A null version that lands late is shown as current](a-late-null-version-is-shown-as-current.md) | fixed |
+| [A `put-back` that fails leaves an old version current, and says that it left the key](put-back-leaves-an-old-version-current.md) | fixed |
+| [`put-back` undoes later puts and deletes](put-back-undoes-later-writes.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -250,6 +253,12 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A running node whose disk has died counts against the majority](an-emptied-node-counts-as-away.md) | fixed |
 | [A new cluster does not serve if `first_nodes` is half of the listed nodes or fewer](too-few-first-nodes.md) | **open** |
 | [Through nginx, an upload that outlasts its link gets 403](a-slow-upload-through-nginx-outlives-its-signature.md) | **open** |
+| [A bad leaf that is only read ahead is not rewritten](a-bad-leaf-that-is-read-ahead-is-not-rewritten.md) | fixed |
+| [One weak sector stops garbage collection, and so all writes](a-weak-sector-stops-garbage-collection.md) | fixed |
+| [An idle drive that fails only writes passes for a copy](an-idle-drive-that-fails-only-writes.md) | **open** |
+| [Only the controller's `status` has the registry's warnings](only-one-node-warns-of-the-registry.md) | **open** |
+| [A proxy passes for a member that etcd has lost](proxies-pass-for-lost-members-of-etcd.md) | **open** |
+| [Stray marks in the list of hosts make a second zone of one rack](stray-marks-make-a-second-zone.md) | fixed |
 
 ## Security
 
