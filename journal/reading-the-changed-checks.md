@@ -23,3 +23,8 @@ The first two seeds were replayed on fa590a3d. All else is by reading, and nothi
 | [A disk without a timeline](disks-without-a-timeline.md#the-proof-for-the-run-of-that-test) | **It holds only with a wrong clock, so not for the test's run.** A put reserves a counter above all that its quorum knows. So where *x* follows the acknowledged *y*, as in runs 2 and 3, it has the higher counter whatever the clocks say. In the test it has the higher epoch and a counter that is over a second lower, and the disks show that. The runs look alike only if *x* came from a clock that was ahead. Left to try: do not believe an entry of such a disk that wins by its epoch and loses by its counter. Its price after a failed *y* would need weighing. |
 | [Survivors that an earlier build accepted](bugs/accepting-after-a-forgotten-floor.md#what-is-left) | **Stands.** The disks are the same, and the value has been served. An error in both would fail live objects of a whole cluster until an operator acts, against P1 and P6. "With no fault" should read "that is whole again", as the second run destroyed two disks. |
 | [The marker `null`](bugs/a-null-marker-repeats-versions.md) | **It weighs a price, and is no proof.** The two requests are the same, but no promise forbids an error in both: 400 if a live null version has others beneath it. That would fail clients that page by id over such a key. Until that is built, a wrong answer is left, which needs a known issue and a test that is expected to fail. |
+
+## Later changes
+
+Another reader judged four more. The wider `is_rightly_disputed` is justified, and never excuses a dispute of the last acknowledged write. The two scenes of a bucket that has come back are as strict, and the status of an abandoned batch is stricter.
+`test_a_client_notices_that_it_failed_after_all` now takes any error, and could be tighter. The two tests of weak sectors that had demanded a stalled collection now demand that the chunk stays where it is.

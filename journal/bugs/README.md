@@ -84,6 +84,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Through nginx, a stream that is tried again is still stored empty](nginx-gives-a-spent-stream-a-length.md) | fixed |
 | [Clocks that leap back destroy objects, uploads and default locks](clocks-that-leap-back.md) | **partly fixed** |
 | [Garbage collection believes a drive that reads as zeros for a while](garbage-collection-believes-a-drive-that-reads-as-zeros.md) | fixed |
+| [Through an nginx that speaks HTTP/2, a retried stream is stored empty](a-spent-stream-over-http-2.md) | **open** |
+| [Brief leaps back that recur for over a day end things early](leaps-back-that-recur.md) | **open** |
 
 ## Wrong answers
 
@@ -156,6 +158,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A null version that lands late is shown as current](a-late-null-version-is-shown-as-current.md) | fixed |
 | [A `put-back` that fails leaves an old version current, and says that it left the key](put-back-leaves-an-old-version-current.md) | fixed |
 | [`put-back` undoes later puts and deletes](put-back-undoes-later-writes.md) | fixed |
+| [After clocks that were long ahead are put right, a node that is still ahead gives wrong dates](the-last-wrong-clock-decides-dates.md) | **open** |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -259,6 +262,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Only the controller's `status` has the registry's warnings](only-one-node-warns-of-the-registry.md) | **open** |
 | [A proxy passes for a member that etcd has lost](proxies-pass-for-lost-members-of-etcd.md) | **open** |
 | [Stray marks in the list of hosts make a second zone of one rack](stray-marks-make-a-second-zone.md) | fixed |
+| [Keys never settle if each pass meets a new epoch](a-new-epoch-voids-a-whole-pass.md) | fixed |
 
 ## Security
 

@@ -115,11 +115,7 @@ impl Host {
         disk.finish_writes().await.ok()?;
         let peers = self.ask_peers(disk, &map, &mut inquiries).await;
 
-        // A write of a later epoch is not covered by the marks of this one.
         let (latest, mut differing) = (self.node.map(), Selection::new());
-        inquiries.retain(|&id, _| {
-            latest.is_in_same_epoch(&map, id) || !map.obeys(Rule::SettlingInOneEpoch)
-        });
         for (id, Inquiry { members, keys, digests, answers }) in inquiries {
             let is_committed = |has: &dyn Fn(&SeatAnswer) -> bool| {
                 let holds =
@@ -131,7 +127,7 @@ impl Host {
             settled.for_each(|(_, (key, version))| {
                 table.unsettled(|it| it.settle_key(id, key, *version))
             });
-            if digests.is_some() && is_committed(&|_| true) {
+            if digests.is_some() && still_counts(&map, &latest, id) && is_committed(&|_| true) {
                 let equal =
                     (0..SLICES).filter(|&slice| is_committed(&|it| !it.differing.cover(slice)));
                 let (equal, mut left) = (equal.collect(), unsettled[&id].slices);
@@ -178,6 +174,8 @@ impl Host {
         };
         let mut roots = Vec::from_iter(inquiries.iter().filter_map(root));
         let keys = Vec::from_iter(inquiries.iter().flat_map(|it| it.keys.iter().cloned()));
+        let partition_of_each = |it: &&Inquiry| vec![it.members.partition; it.keys.len()];
+        let partitions = Vec::from_iter(inquiries.iter().flat_map(partition_of_each));
         let (mut has_keys, mut differing) = (Vec::new(), BTreeMap::new());
         while !roots.is_empty() || has_keys.len() < keys.len() {
             let page = &keys[has_keys.len()..keys.len().min(has_keys.len() + PAGE_ENTRIES)];
@@ -196,7 +194,10 @@ impl Host {
                 && self.node.peek_map().has_passed(held.finished_at);
             let is_progress = (page.len().min(1)..=page.len()).contains(&held.entries.len());
             (is_level && is_progress).then_some(())?;
-            has_keys.extend(held.entries);
+            // Page by page, or a pass that takes longer than an epoch would settle nothing.
+            let latest = self.node.map();
+            let answered = held.entries.into_iter().zip(&partitions[has_keys.len()..]);
+            has_keys.extend(answered.map(|(has, &id)| has && still_counts(map, &latest, id)));
             differing.extend(held.differing);
         }
         let mut has_keys = has_keys.into_iter();
@@ -336,6 +337,12 @@ impl ServingDisk {
         let held = self.look_up(&keys).await?.into_iter().zip(versions);
         Ok(held.map(|(stat, version)| stat.is_some_and(|it| it.version >= version)).collect())
     }
+}
+
+/// Whether an answer to a question under `asked`, given under `latest` or before, counts for `id`. A
+/// write of a later epoch is not covered by the marks of the earlier one.
+fn still_counts(asked: &Map, latest: &Map, id: PartitionId) -> bool {
+    latest.is_in_same_epoch(asked, id) || !asked.obeys(Rule::SettlingInOneEpoch)
 }
 
 fn is_worth_asking(map: &Map, id: PartitionId, member: &Member) -> bool {

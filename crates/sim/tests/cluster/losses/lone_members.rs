@@ -500,3 +500,28 @@ fn a_split_leaves_settled_what_was_settled_and_nothing_else() {
         expect_errors(&stage, READER, "failed").await
     });
 }
+
+#[test]
+fn a_new_epoch_does_not_void_the_pages_that_a_pass_has_finished() {
+    holds_uncached(async |stage| {
+        let is_page = |it: &Message| it.from == C && (it.text)().starts_with("Holds");
+        let is_first = |it: &Message| (it.text)().contains("a-first");
+        let unasked = stage.network.hold(is_page);
+        stage.client(WRITER).put("a-first", 10).await.expect("all are well");
+        // More than a page.
+        for nth in 0..520 {
+            stage.client(WRITER).put(&format!("b{nth}"), 10).await.expect("all are well");
+        }
+        let later_pages = stage.network.hold(move |it| is_page(it) && !is_first(it));
+        drop(unasked);
+        stage.until_caught(&later_pages, 2).await?;
+        let _next_passes = stage.network.hold(move |it| is_page(it) && is_first(it));
+        let epoch = stage.map().members(PARTITION).expect("it is placed").epoch;
+        let fence = cairn_map::Change::Fence { partition: PARTITION, epoch };
+        stage.machine(C).perform(async move |it| it.node().propose(fence).await.is_ok()).await;
+        later_pages.release();
+        sleep(ms(100)).await;
+        let _away = stage.cut(READER, [A, B]);
+        expect_served(&stage, READER, "a-first").await
+    });
+}
