@@ -263,6 +263,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A proxy passes for a member that etcd has lost](proxies-pass-for-lost-members-of-etcd.md) | **open** |
 | [Stray marks in the list of hosts make a second zone of one rack](stray-marks-make-a-second-zone.md) | fixed |
 | [Keys never settle if each pass meets a new epoch](a-new-epoch-voids-a-whole-pass.md) | fixed |
+| [A drained node whose drive is pulled counts as away](a-drained-node-with-no-drive-counts-as-away.md) | **open** |
 
 ## Security
 
