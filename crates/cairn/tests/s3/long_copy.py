@@ -57,7 +57,10 @@ class LongCopy(BucketTest):
         self.put("source")
         with without_a_quorum():
             copy = client_without_retries().copy_object
-            self.assertRaises(ClientError, copy, **self.at("copy"), CopySource=self.at("source"))
+            with self.assertRaises(ClientError) as failure:
+                copy(**self.at("copy"), CopySource=self.at("source"))
+        # That is what botocore makes of a 200 that it cannot parse.
+        self.assertEqual(failure.exception.response["ResponseMetadata"]["HTTPStatusCode"], 500)
 
     def test_a_batch_of_which_every_delete_fails_does_not_get_200(self):
         with without_a_quorum():
