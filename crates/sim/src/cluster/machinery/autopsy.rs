@@ -58,8 +58,13 @@ impl Bench {
 impl Autopsy {
     /// Recovers `disk`, and lists its index.
     pub(super) fn of(disk: SimDisk) -> Self {
+        Self::with(disk, Config::default())
+    }
+
+    /// The same, by a store with these settings.
+    pub(super) fn with(disk: SimDisk, config: Config) -> Self {
         let bench = Arc::new(Bench { disk: disk.into(), sink: None.into() });
-        let start = Handle::start(bench.clone(), Start::Existing, Config::default(), 0, drop);
+        let start = Handle::start(bench.clone(), Start::Existing, config, 0, drop);
         let started = bench.finish(start);
         let store = started.as_ref().ok().map(|(store, _)| store.clone());
         let (mut entries, mut next) = (BTreeMap::new(), Some(Key::new()));

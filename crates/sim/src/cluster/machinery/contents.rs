@@ -4,12 +4,12 @@
 //! bytes with the one before. Reading one is dear, and is done only when a check asks.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use cairn_disk::{Image, SimDisk};
-use cairn_store::{Key, Opened};
+use cairn_store::{Config, Key, Opened};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -40,6 +40,8 @@ pub struct Contents {
     autopsy: Mutex<Option<Weak<Autopsy>>>,
     outline: OnceLock<Outline>,
     outline_in_use: OnceLock<Outline>,
+    /// The answers of [`bears_out`](Self::bears_out).
+    notes: Mutex<BTreeMap<u64, bool>>,
 }
 
 /// The little of an autopsy that is kept for the whole run. Most keys are in few of a drive's states,
@@ -81,6 +83,7 @@ impl Contents {
             autopsy: None.into(),
             outline: OnceLock::new(),
             outline_in_use: OnceLock::new(),
+            notes: Mutex::default(),
         }
     }
 
@@ -92,6 +95,17 @@ impl Contents {
     /// What a store makes of it.
     pub fn autopsy(&self) -> Arc<Autopsy> {
         recall(&mut self.autopsy.lock(), || Autopsy::of(self.disk.clone()))
+    }
+
+    /// Whether a store opens it with a flush count of `noted`, if it has a note of that. With no note,
+    /// as in an autopsy, rot in the last batch passes for a torn write, and the count is lower.
+    pub fn bears_out(&self, noted: u64) -> bool {
+        let noted_flush_counts = self.outline().opened.iter().map(|it| (it.label, noted)).collect();
+        let config = Config { noted_flush_counts, ..Config::default() };
+        *self.notes.lock().entry(noted).or_insert_with(|| {
+            let autopsy = Autopsy::with(self.disk.clone(), config);
+            autopsy.opened.as_ref().is_ok_and(|it| it.flush_count == noted)
+        })
     }
 
     /// What the store that was running made of it. That has its index in memory, whatever rot has

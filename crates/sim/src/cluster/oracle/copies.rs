@@ -125,6 +125,19 @@ impl Timeline {
         steps.any(|it| !has_it(&it[0]) && has_it(&it[1]))
     }
 
+    /// Whether `noted` is a flush count from before it had `version`, and just the one with which a
+    /// node that has the note opens it at `time`. Such a note shows no loss.
+    pub fn matches_note(&self, noted: u64, version: Version, time: Duration) -> bool {
+        let with_it = self.until(time).iter().find(|it| it.shows(version)).and_then(|it| it.disk);
+        let matches = with_it.is_some_and(|(_, count)| noted < count)
+            && self.drive.between(time, time)[0].bears_out(noted);
+        if matches {
+            let bare = self.at(time).disk;
+            tracing::info!("{bare:?} opens at its note of {noted}; the write came at {with_it:?}");
+        }
+        matches
+    }
+
     /// Whether it had flushed `version` or a higher one by `time`.
     pub fn had_flushed(&self, version: Version, time: Duration) -> bool {
         self.until(time).iter().any(|state| state.shows(version))

@@ -219,13 +219,14 @@ impl<'a> Limits<'a> {
             // The count as the fault left it. Each opening since has raised it.
             let fault = timeline.until(start.at).iter().rfind(|state| state.by_fault);
             let first = starts.iter().find(|it| fault.is_none_or(|fault| it.at >= fault.since));
-            let Some((disk, kept)) = first.and_then(|it| timeline.at(it.at).disk) else {
-                return false;
-            };
+            let Some(first) = first else { return false };
+            let Some((disk, kept)) = timeline.at(first.at).disk else { return false };
             // If the count has not fallen, it was the drive's own node that forgot the write.
             let has_fallen = flushed.disk.is_some_and(|(it, count)| it == disk && count > kept);
+            let tells =
+                |count| count > kept && !timeline.matches_note(count, write.version, first.at);
             let is_known =
-                |counts: &[_]| counts.iter().any(|&(it, count)| it == disk && count > kept);
+                |counts: &[_]| counts.iter().any(|&(it, count)| it == disk && tells(count));
             let registry_is_lost = self.world.registry.was_lost(start.at, now);
             (has_fallen || !flushed.shows(write.version))
                 && !is_known(&start.in_folder)

@@ -60,6 +60,33 @@ fn a_put_that_every_disk_loses_unrecorded_may_be_forgotten() {
     assert_eq!(needed(&counters), [Excuse::LostWithoutRecord]);
 }
 
+/// An autopsy cuts off the rotten batch, and so finds less than was noted. Its node does not.
+#[test]
+fn so_may_one_that_is_undone_by_backups_whose_last_batch_has_rotted() {
+    let counters = holds_uncached(async |stage| {
+        stage.let_reports_pass().await;
+        stage.client(WRITER).put("another", 200).await.expect("all are well");
+        sleep(ms(100)).await;
+        let unreported = stage.hold_reports();
+        let backups = [A, B, C].map(|node| {
+            let drive = stage.machine(node).drives().remove(0);
+            let stat = drive.contents().autopsy().stat(&stage.store_key("another"));
+            let copy = stat.and_then(|it| it.object).expect("the put reached it");
+            drive.disk().flip_bit(copy.position + 100);
+            (node, stage.back_up(node))
+        });
+        stage.put().await?;
+        for (node, backup) in backups {
+            stage.restore(node, backup);
+            stage.machine(node).start();
+        }
+        drop(unreported);
+        stage.probe().await;
+        Ok(())
+    });
+    assert!(needed(&counters).contains(&Excuse::LostWithoutRecord));
+}
+
 #[test]
 fn a_put_that_every_disk_loses_on_record_may_not_be_forgotten_until_an_operator_says_so() {
     let scene = async |stage: Stage| {
