@@ -1,6 +1,7 @@
 //! Waiting in the queue of a key's conditional writers.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_map::REPLICAS;
 use cairn_store::Key;
@@ -24,7 +25,16 @@ impl Coordinator {
     /// Coordinators differ on which member is best avoided, but any two pairs have one in common.
     /// All go through the members in the same order, so none waits for another that waits for it.
     pub(super) async fn lock(self: &Arc<Self>, key: &Key) -> Result<Lock, Error> {
-        let mut attempts = Attempts::new(self, self.node.config.quorum_timeout);
+        self.lock_within(key, self.node.config.quorum_timeout).await
+    }
+
+    /// The same, with a `limit` of its own on the wait.
+    pub(super) async fn lock_within(
+        self: &Arc<Self>,
+        key: &Key,
+        limit: Duration,
+    ) -> Result<Lock, Error> {
+        let mut attempts = Attempts::new(self, limit);
         let route = attempts.route(key, Access::Write).await?;
         let home = home_seat(key);
         let mut by_health = self.node.by_health(&route, home as u64, Cost::Memory);

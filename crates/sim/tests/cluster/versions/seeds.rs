@@ -57,6 +57,13 @@ fn a_delete_by_id_gets_through_though_its_own_writes_mark_members_as_behind() {
     Campaign::new(378_352_446_753_623, 1).run(run).expect_no_violation();
 }
 
+/// The same drives and limits, with two deletes of one name at a time.
+#[test]
+fn deletes_by_id_that_queue_for_one_name_get_through_on_slow_drives() {
+    let run = |run| simulate(Run { has_versions: true, ..run });
+    Campaign::new(533_591_213_463_478, 1).run(run).expect_no_violation();
+}
+
 /// Two writes of the null version are in flight as versioning is enabled, and are then read.
 #[test]
 fn a_conditional_put_that_meets_a_change_of_mode_lands_on_no_value_that_it_has_not_read() {
