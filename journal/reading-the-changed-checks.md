@@ -27,4 +27,4 @@ The first two seeds were replayed on fa590a3d. All else is by reading, and nothi
 ## Later changes
 
 Another reader judged four more. The wider `is_rightly_disputed` is justified, and never excuses a dispute of the last acknowledged write. The two scenes of a bucket that has come back are as strict, and the status of an abandoned batch is stricter.
-`test_a_client_notices_that_it_failed_after_all` took any error, and was tightened. The two tests of weak sectors that had demanded a stalled collection now demand that the chunk stays where it is.
+`test_a_client_notices_that_it_failed_after_all` took any error, and was tightened. The reading of [a note that showed no loss](bugs/a-note-that-showed-no-loss.md) discounts only a note that the real store accepts. The two tests of weak sectors that had demanded a stalled collection now demand that the chunk stays where it is.

@@ -264,6 +264,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Stray marks in the list of hosts make a second zone of one rack](stray-marks-make-a-second-zone.md) | fixed |
 | [Keys never settle if each pass meets a new epoch](a-new-epoch-voids-a-whole-pass.md) | fixed |
 | [A drained node whose drive is pulled counts as away](a-drained-node-with-no-drive-counts-as-away.md) | **open** |
+| [A delete by id starves on slow drives](a-delete-by-id-starves-on-slow-drives.md) | fixed |
 
 ## Security
 
@@ -308,3 +309,4 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The simulator demands a feature level of which no trace is left](the-oracle-demands-a-level-that-nothing-remembers.md) | fixed |
 | [The oracle expects a mode of a drive that never had it](the-oracle-expects-a-mode-of-a-drive-that-never-had-it.md) | fixed |
 | [The oracle takes a voided put for an early expiry](the-oracle-takes-a-void-for-an-expiry.md) | fixed |
+| [The oracle takes a note for the record of a roll-back, though the disk matches it](a-note-that-showed-no-loss.md) | fixed |
