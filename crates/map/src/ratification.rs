@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, DiskId, Epoch, Landmark, Map, NodeId, PartitionId, Refusal, Rule};
+use crate::{DiskId, Epoch, Landmark, Map, NodeId, PartitionId, Refusal, Rule};
 
 /// A node's part in ratifying.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ impl Map {
     /// Whether `node` has a disk that is gone, and no partition is left on any of its disks.
     pub fn is_emptied_by_loss(&self, node: NodeId) -> bool {
         self.disks_of(node).all(|it| it.partitions.is_empty())
-            && self.disks_of(node).any(Disk::is_gone)
+            && self.disks_of(node).any(|it| it.is_gone())
     }
 
     /// Whether the chosen nodes are a majority of those that count.
