@@ -86,7 +86,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Garbage collection believes a drive that reads as zeros for a while](garbage-collection-believes-a-drive-that-reads-as-zeros.md) | fixed |
 | [Through an nginx that speaks HTTP/2, a retried stream is stored empty](a-spent-stream-over-http-2.md) | **open** |
 | [Brief leaps back that recur for over a day end things early](leaps-back-that-recur.md) | **open** |
-| [A lost disk erases a value after it has handed that over as salvage](a-lost-disk-erases-a-value-that-it-handed-over-as-salvage.md) | **open** |
+| [A lost disk erases a value after it has handed that over as salvage](a-lost-disk-erases-a-value-that-it-handed-over-as-salvage.md) | fixed |
 
 ## Wrong answers
 

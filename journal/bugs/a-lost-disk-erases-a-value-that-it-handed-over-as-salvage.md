@@ -1,12 +1,14 @@
 # A lost disk erases a value after it has handed that over as salvage
 
-Kind: lost data. Status: open. Found by: a fresh seed.
+Kind: lost data. Status: fixed. Found by: a fresh seed.
 
 **How it showed.** `cluster` seed 474476523593026 of commit 58442860, once in 24,093 runs. A put was acknowledged, and a later one failed and rotted in every copy. A disk that had been declared lost sent the first to two members as salvage, and was then erased.
 The oracle found that two members did not have it. Rot had been aimed at the objects of every drive concerned.
 
-**Cause.** Not confirmed. The trace shows no check of the members' salvaged copies, so a member may have answered for one that had rotted unnoticed.
+**Cause.** A member that already has that salvage keeps its own copy and says that it is done. Nobody read that copy, which may have rotted unnoticed.
 
-**Attempts.** None.
+**Fix.** The giver has the member read its salvage. If that fails, the copy is marked, and the next pass replaces it. Other ways of handing over were not searched for the same mistake.
 
-**Test.** None yet.
+**Test.** `a_lost_disk_is_not_erased_on_the_word_of_rotten_salvage` replays the seed. A later change will give that seed another run, so it still needs a scripted scene.
+
+**Cost.** One lookup and one read at each member, for each value that is handed over as salvage.

@@ -265,8 +265,14 @@ impl HandOver<'_> {
             }
             None => Content::Tombstone,
         };
-        self.ask_once(route, seat, Op::HandOver { key: target, version, content }).await?;
+        self.ask_once(route, seat, Op::HandOver { key: target.clone(), version, content }).await?;
         node.counters.note(Event::HandOver);
+        // A member keeps the salvage that it had, which may have rotted unnoticed. To read it marks
+        // that, and the next pass then replaces it.
+        let is_ours = |it: Stat| it.version == version && it.object.is_some();
+        if target != *key && self.stat(route, seat, &target).await?.is_some_and(is_ours) {
+            self.have_read(route.disks[seat].node, route.disks[seat].disk, &target).await?;
+        }
         Ok(())
     }
 
