@@ -44,6 +44,10 @@ The simulated operator ends such a wait only if an autopsy shows its cause, so a
 `cluster` seed 37044732050207 met that wait: such a disk came back under a successor that had not yet opened. The node named its need of a blank drive, but the simulated operator looked only while a partition had a trouble.
 It now looks while any disk does not serve (`a_successor_that_has_not_opened_waits_for_a_blank_drive_if_a_kept_copy_comes_back`).
 
+CI met another on `cluster` seed 428140181279819 of commit f84e09a5. One of only three disks was declared lost, and had a failed put that had rotted. It keeps that until a floor has passed it, a floor takes three members, and no other disk could take the seat.
+The nodes asked for a blank drive or another node, and the simulated operator gave neither: it knew only a roll-back as a cause for a floor to stand still. It now also knows a lost member with no successor.
+To have the disk drop the copy on two members' word was not tried, as that word is what the floor makes safe. `a_lost_disk_with_no_successor_keeps_a_rotten_failed_put_until_a_disk_is_added` stuck as the seed did, and shows that either remedy ends the wait.
+
 ## Values that no member lists
 
 Only a value that some member listed was kept in this way. So a copy was still erased if a later put had replaced it and had no good copy left, or if an operator had accepted its loss while its disk was out of reach.

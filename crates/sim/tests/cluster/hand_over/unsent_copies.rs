@@ -347,6 +347,32 @@ fn a_disk_asks_for_the_seal_that_lets_a_rotten_failed_put_go() {
     }
 }
 
+/// A floor takes three members, and no other disk could have the seat of A. Without a new node, the
+/// finale's operator must put in the blank drive that A asks for.
+#[test]
+fn a_lost_disk_with_no_successor_keeps_a_rotten_failed_put_until_a_disk_is_added() {
+    for adds_a_node in [false, true] {
+        holds_uncached(async move |stage| {
+            let value = stage.client(READER).get(KEY).await.expect("all are well");
+            let lost = fail_a_put(&stage, [B, C]).await;
+            let away = stage.isolate(A);
+            stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+            rot_byte(&stage, &[A], 100).await;
+            drop((lost, away));
+            let state = || stage.machine(A).host().expect("it runs").disks()[0].1.to_string();
+            until("A asks for a drive", || state().contains("a blank drive")).await?;
+            sleep(ms(10_000)).await;
+            assert!(failed_put_at_a(&stage).is_some(), "it has gone with no floor");
+            if adds_a_node {
+                stage.add_newcomer().await?;
+                until("A is free", || !keeps_a_copy(&stage)).await?;
+            }
+            assert_eq!(stage.client(READER).get(KEY).await, Ok(value));
+            Ok(())
+        });
+    }
+}
+
 /// Random runs seldom rot every copy of one key while its disks move or go back.
 #[test]
 fn random_rot_among_moves_and_roll_backs_erases_no_last_copy_and_heals() {
