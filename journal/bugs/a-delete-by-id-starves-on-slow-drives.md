@@ -23,5 +23,3 @@ The changes were measured only together. They make a long run of failures rarer,
 **Test.** `deletes_by_id_that_queue_for_one_name_get_through_on_slow_drives` replays the seed. The fix changes that run, which no longer accepts a survivor, so the table is the better evidence.
 
 **Cost.** No more calls for a delete that is not interrupted. One that fails may take longer to say so: two more timeouts in the queue, and the further tries that a delete of the null version already had.
-
-**Open.** With this fix, `lifecycle --versions always --seed 295326691607113` sticks: a version does not expire. It passes without the fix. The run has Object Lock and one wrong clock, and at its end nobody tries a claim. Its cause is not established.

@@ -7,8 +7,10 @@ The oracle found that two members did not have it. Rot had been aimed at the obj
 
 **Cause.** A member that already has that salvage keeps its own copy and says that it is done. Nobody read that copy, which may have rotted unnoticed.
 
-**Fix.** The giver has the member read its salvage. If that fails, the copy is marked, and the next pass replaces it. Other ways of handing over were not searched for the same mistake.
+**Fix.** The giver has the member read its salvage. If that fails, the copy is marked, and the next pass replaces it.
 
-**Test.** `a_lost_disk_is_not_erased_on_the_word_of_rotten_salvage` replays the seed. A later change will give that seed another run, so it still needs a scripted scene.
+**Elsewhere.** Every other way in which a disk that has left lets an object go has two members read it first. A *member* that was rolled back past the floor still drops an old value on the word of two indexes that list a later one, as an overwrite would have.
+
+**Test.** `a_lost_disk_is_not_erased_on_the_word_of_rotten_salvage` is a scene, which failed on each of six seeds without the fix. It replaces a test that only replayed the seed.
 
 **Cost.** One lookup and one read at each member, for each value that is handed over as salvage.

@@ -22,7 +22,12 @@ pub struct ObjectLock {
 impl ObjectLock {
     /// Whether it keeps its version at that time.
     pub fn binds_at(self, now_ms: u64) -> bool {
-        self.legal_hold == Some(true) || self.retention.is_some_and(|it| now_ms < it.until_ms)
+        self.binds_unless(|end_ms| end_ms <= now_ms)
+    }
+
+    /// Whether it keeps its version, for one who knows which times have come.
+    pub fn binds_unless(self, has_come: impl FnOnce(u64) -> bool) -> bool {
+        self.legal_hold == Some(true) || self.retention.is_some_and(|it| !has_come(it.until_ms))
     }
 }
 

@@ -106,7 +106,7 @@ impl Coordinator {
         old: &OldVersions,
     ) -> Result<usize, Error> {
         // This only saves a claim on each day for which a name's versions are overdue and locked.
-        let is_locked = |it: &ObjectInfo| it.lock().binds_at(self.node.env.runtime.wall_ms());
+        let is_locked = |it: &ObjectInfo| it.lock().binds_unless(|end_ms| now.has_reached(end_ms));
         if !old.versions.is_empty() && old.versions.iter().all(is_locked) {
             return Ok(0);
         }

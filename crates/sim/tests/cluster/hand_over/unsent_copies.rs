@@ -142,23 +142,49 @@ fn such_a_copy_goes_once_its_key_is_put_again_or_deleted() {
     }
 }
 
+/// Gives what keeps A and B away. They have the value, and B is lost.
+async fn leave_two_copies_under_a_rotten_put(stage: &Stage) -> Result<(Cut, Cut), Violation> {
+    let a_is_away = leave_with_a_put(stage, 1000).await?;
+    stage.add_newcomer().await?;
+    let (lost, b_is_away) = (stage.disk(B).id, stage.isolate(B));
+    stage.order(Operation::DeclareLost(vec![lost])).await?;
+    until("E has the seat", || !stage.holders(KEY).contains(&lost)).await?;
+    stage.client(WRITER).put(KEY, 500).await.expect("all are there");
+    rot_byte(stage, &[C, D, E], 100).await;
+    Ok((a_is_away, b_is_away))
+}
+
 /// A's copy has rotted for good. B returns later, with a whole one.
 #[test]
 fn it_goes_once_another_disk_has_given_the_whole_to_be_salvaged() {
     holds_uncached(async |stage| {
-        let a_is_away = leave_with_a_put(&stage, 1000).await?;
-        stage.add_newcomer().await?;
-        let (lost, b_is_away) = (stage.disk(B).id, stage.isolate(B));
-        stage.order(Operation::DeclareLost(vec![lost])).await?;
-        until("E has the seat", || !stage.holders(KEY).contains(&lost)).await?;
-        stage.client(WRITER).put(KEY, 500).await.expect("all are there");
-        rot_byte(&stage, &[C, D, E], 100).await;
+        let (a_is_away, b_is_away) = leave_two_copies_under_a_rotten_put(&stage).await?;
         rot_byte(&stage, &[A], 900).await;
         drop(a_is_away);
         until("A keeps its copy", || trace::counted("unreadable-copy-kept") > 0).await?;
         drop(b_is_away);
         until_it_is_salvaged(&stage).await?;
         until_a_has_forgotten(&stage).await
+    });
+}
+
+/// A has given the value to be salvaged, and that has rotted unnoticed. B returns with the last good copy.
+#[test]
+fn a_lost_disk_is_not_erased_on_the_word_of_rotten_salvage() {
+    holds_uncached(async |stage| {
+        let (a_is_away, b_is_away) = leave_two_copies_under_a_rotten_put(&stage).await?;
+        drop(a_is_away);
+        until_a_has_forgotten(&stage).await?;
+        let salvage = key::as_kind(&stage.store_key(KEY), Kind::Salvage);
+        let has_it = |node| stage.machine(node).drives()[0].contents().autopsy().read(&salvage);
+        until("it is set aside", || [C, D, E].into_iter().all(|it| has_it(it).is_some())).await?;
+        sleep(ms(1500)).await;
+        rot_bytes_of(&stage, &salvage, &[C, D, E], &[900]).await;
+        drop(b_is_away);
+        let state = || stage.machine(B).host().expect("it runs").disks()[0].1.to_string();
+        until("B may be wiped", || state().contains("remove or replace it")).await?;
+        assert!([C, D, E].into_iter().filter_map(has_it).count() >= 2, "B has the last copy");
+        until_it_is_salvaged(&stage).await
     });
 }
 

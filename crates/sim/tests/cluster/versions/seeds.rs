@@ -106,10 +106,3 @@ fn random_runs_notice_a_delete_that_reads_the_lock_too_early() {
     let without = |run| simulate(Run { omit: Some(rule), ..with_locks(run) });
     expect_broken_promise(rule, &Campaign::new(0, 500).run(without));
 }
-
-/// A member's salvage has rotted unnoticed when a lost disk offers it the same value.
-#[test]
-fn a_lost_disk_is_not_erased_on_the_word_of_rotten_salvage() {
-    let run = |run| simulate(Run { has_versions: true, has_locks: true, ..run });
-    Campaign::new(474_476_523_593_026, 1).run(run).expect_no_violation();
-}
