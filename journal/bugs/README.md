@@ -266,6 +266,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Keys never settle if each pass meets a new epoch](a-new-epoch-voids-a-whole-pass.md) | fixed |
 | [A drained node whose drive is pulled counts as away](a-drained-node-with-no-drive-counts-as-away.md) | **open** |
 | [A delete by id starves on slow drives](a-delete-by-id-starves-on-slow-drives.md) | fixed |
+| [A clock that is behind keeps versions whose retention has ended](a-slow-clock-keeps-unlocked-versions.md) | fixed |
 
 ## Security
 
