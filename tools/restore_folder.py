@@ -6,6 +6,7 @@ It deletes no version of an object, and leaves alone the objects that did not ex
 """
 
 import argparse
+import hashlib
 import itertools
 import sys
 from collections import Counter
@@ -23,6 +24,8 @@ from botocore.exceptions import BotoCoreError, ClientError
 Client = Any
 Entry = dict[str, Any]
 THREADS = 16
+# What a copy takes from its source, beside the bytes and the tags.
+HEADERS = ("CacheControl", "ContentDisposition", "ContentEncoding", "ContentLanguage", "ContentType", "Expires", "ExpiresString", "Metadata")
 
 
 @dataclass
@@ -50,6 +53,29 @@ def changes(s3: Client, bucket: str, prefix: str, time: datetime) -> Iterator[Ch
         newer = list(itertools.takewhile(lambda entry: entry["LastModified"] > time, history))
         if 0 < len(newer) < len(history) and not is_marker(history[len(newer)]):
             yield Change(history[len(newer)], newer)
+
+
+def is_restored(s3: Client, bucket: str, change: Change) -> bool:
+    """Whether the current version is like the wanted one, as the copy of an earlier run is."""
+    wanted, top = change.wanted, change.newer[0]
+    if is_marker(top) or top["Size"] != wanted["Size"]:
+        return False
+
+    def description(place: Entry) -> object:
+        head, tags = s3.head_object(**place), s3.get_object_tagging(**place)["TagSet"]
+        return [head.get(name) for name in HEADERS], {tag["Key"]: tag["Value"] for tag in tags}
+
+    def digest(place: Entry) -> bytes:
+        sha256 = hashlib.sha256()
+        for chunk in s3.get_object(**place)["Body"].iter_chunks(1 << 20):
+            sha256.update(chunk)
+        return sha256.digest()
+
+    old, new = ({"Bucket": bucket, "Key": entry["Key"], "VersionId": entry["VersionId"]} for entry in (wanted, top))
+    if top["ETag"] == wanted["ETag"]:
+        return description(old) == description(new)
+    # A copy of an upload in parts has another ETag.
+    return "-" in wanted["ETag"] and description(old) == description(new) and digest(old) == digest(new)
 
 
 def restore(s3: Client, bucket: str, change: Change) -> None:
@@ -81,9 +107,11 @@ def main() -> int | str:
 
     def attempt(change: Change) -> tuple[str, str]:
         what = f"{change.wanted['Key']!r}, version {change.wanted['VersionId']}"
-        if arguments.dry_run:
-            return "to restore", what
         try:
+            if is_restored(s3, arguments.bucket, change):
+                return "already there", what
+            if arguments.dry_run:
+                return "to restore", what
             restore(s3, arguments.bucket, change)
         except (BotoCoreError, ClientError) as error:
             return "failed", f"{what}: {error}"

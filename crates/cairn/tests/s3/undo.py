@@ -50,3 +50,23 @@ class Undo(ProgramTest):
         self.assertEqual(self.contents(), before)
         self.assertEqual(self.s3.head_object(**self.at("2024/overwritten"))["Metadata"], {"by": "ann"})
         self.assertEqual(self.read("2024/overwritten", VersionId=spoiled), b"spoiled")
+
+    def test_a_second_run_copies_only_what_still_differs(self):
+        self.documented("put-bucket-versioning")
+        for key in "2024/plain", "2024/other metadata", "2024/other tags":
+            self.put(key, b"wanted", Metadata={"by": "ann"}, Tagging="kind=photo")
+        upload = self.at("2024/in parts") | {"UploadId": self.s3.create_multipart_upload(**self.at("2024/in parts"))["UploadId"]}
+        etag = self.s3.upload_part(**upload, PartNumber=1, Body=b"wanted")["ETag"]
+        self.s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [{"PartNumber": 1, "ETag": etag}]})
+        time.sleep(1.1)
+        before, when = self.contents(), datetime.now(UTC).isoformat()
+        time.sleep(1.1)
+
+        self.put("2024/plain", b"spoilt")
+        self.put("2024/in parts", b"spoilt")
+        self.put("2024/other metadata", b"wanted", Tagging="kind=photo")
+        self.put("2024/other tags", b"wanted", Metadata={"by": "ann"})
+        self.assertIn("4 restored", self.documented("restore_folder", when))
+        self.documented("restore_folder", when)
+        self.assertEqual(len(self.s3.list_object_versions(Bucket=self.bucket)["Versions"]), 12)
+        self.assertEqual(self.contents(), before)
