@@ -83,6 +83,8 @@ pub enum Privilege {
     Lock(BucketId),
     /// A bucket's quota. Every change withdraws the old one.
     Quota(BucketId),
+    /// Whether a bucket's owner wants a lifecycle rule on uploads. The count is odd while that is so.
+    UploadRules(BucketId),
 }
 
 impl Privilege {
@@ -96,6 +98,7 @@ impl Privilege {
             | Self::Quota(id)
             | Self::Lifecycle(id)
             | Self::Lock(id)
+            | Self::UploadRules(id)
             | Self::Versioning(id) => Some(id),
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,
         }

@@ -35,6 +35,7 @@ impl Map {
             self.level = LevelState { level, previous: self.active_level(), raised_at: self.epoch };
             // A replica that has not heard of it must not be counted in a quorum.
             self.fenced_at = self.epoch;
+            self.note_all_upload_rules();
         }
         Ok(())
     }
@@ -143,6 +144,7 @@ impl Privilege {
             | Self::Quota(_)
             | Self::Recovered(_) => Level::FIRST,
             Self::Tags(_) => Level::BUCKET_TAGS,
+            Self::UploadRules(_) => Level::THIRD,
             Self::Versioning(_) | Self::Lock(_) => Level::FIRST,
         }
     }

@@ -2,6 +2,7 @@
 //! removing what nobody will ask for again, and applying lifecycle rules.
 
 mod lifecycle;
+mod lost_rules;
 mod repair;
 mod sweep;
 

@@ -48,7 +48,7 @@ impl Map {
     }
 
     /// To withdraw what this map does not grant counts too, as some backup may grant it.
-    pub(super) fn count_withdrawal(&mut self, privilege: Privilege) {
+    pub(crate) fn count_withdrawal(&mut self, privilege: Privilege) {
         if self.has_rules_of(Format::V9) {
             *self.withdrawals.entry(privilege).or_default() += 1;
             (self.reshaped_at, self.catalog_changed_at) = (self.epoch, self.epoch);
@@ -79,6 +79,7 @@ impl Map {
                 .setting_under(privilege)
                 .map_or(Ok(()), |(bucket, setting)| self.configure(bucket, &setting.off())),
             Privilege::Recovered(id) => self.bucket_mut(id).map(Bucket::withdraw_privileges),
+            Privilege::UploadRules(_) => Ok(()),
         };
         withdrawn.ok();
         self.withdrawals.insert(privilege.clone(), times);

@@ -29,6 +29,16 @@ impl Map {
         if added_bytes > 0 && is_too_much() { Err(Refusal::NoRoomForSettings) } else { Ok(()) }
     }
 
+    /// For a change that an owner makes, and that no disk has recalled.
+    pub(super) fn configure_as_asked(&mut self, id: BucketId, new: &Setting) -> Applied {
+        self.check_room_for(id, new)?;
+        self.configure(id, new)?;
+        if let Setting::Lifecycle(rules) = new {
+            self.note_upload_rules(id, rules.cover_uploads());
+        }
+        Ok(())
+    }
+
     pub(super) fn configure(&mut self, id: BucketId, new: &Setting) -> Applied {
         if let Setting::Versioning(mode) = *new {
             let bucket = self.bucket(id).ok_or(Refusal::NoSuchBucket)?;

@@ -3,6 +3,7 @@
 mod ages;
 mod leaps;
 mod locks;
+mod lost_rules;
 mod races;
 mod withdrawals;
 

@@ -1,0 +1,267 @@
+//! What a backup needs beside the images of the disks: all that a [drive's copy](Map::without_access)
+//! of the map leaves out.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    AccessKey, AfterRestore, BucketId, CatalogEntry, Change, ClusterId, Grant, Map, Privilege,
+};
+
+/// Access keys with their secrets, rights, and the settings that a restore turns off.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SavedSettings {
+    /// Whose they are.
+    pub cluster: ClusterId,
+    /// In the order in which they are restored.
+    pub items: Vec<SavedSetting>,
+}
+
+/// One key, right or setting, or the end of one.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SavedSetting {
+    /// For people.
+    pub name: String,
+    value: Value,
+    /// How often it had been withdrawn before.
+    withdrawals: u64,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Value {
+    /// With no rights.
+    Key(AccessKey),
+    Revoked(String),
+    Grant(String, Grant),
+    Setting(BucketId, crate::Setting),
+    Withdrawn(Privilege),
+}
+
+/// Why a saved setting is not restored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[expect(missing_docs, reason = "each has its message")]
+pub enum NotRestored {
+    #[error("it has been changed or taken away since it was saved")]
+    Changed,
+    #[error("its key is revoked or missing")]
+    NoKey,
+    #[error("its bucket was removed, or is in none of the images")]
+    NoBucket,
+}
+
+impl Value {
+    fn privilege(&self) -> Option<Privilege> {
+        Some(match self {
+            Self::Key(_) | Self::Revoked(_) => return None,
+            Self::Grant(id, Grant::AllBuckets(_)) => Privilege::AllBuckets(id.clone()),
+            Self::Grant(id, Grant::Creation(_)) => Privilege::Creation(id.clone()),
+            Self::Grant(id, Grant::Bucket(bucket, _) | Grant::Prefixes(bucket, _)) => {
+                Privilege::Bucket(id.clone(), *bucket)
+            }
+            Self::Setting(bucket, setting) => setting.privilege(*bucket),
+            Self::Withdrawn(privilege) => privilege.clone(),
+        })
+    }
+}
+
+fn without_rights(key: &AccessKey) -> AccessKey {
+    AccessKey { all_buckets: None, creates_buckets: false, ..key.clone() }
+}
+
+impl Map {
+    /// For a backup.
+    pub fn saved_settings(&self) -> SavedSettings {
+        let keys = self.access_keys().map(|it| Value::Key(without_rights(it)));
+        let revoked = self.revocations.keys().filter(|id| self.access_key(id).is_none());
+        let of_keys = self.access_keys().flat_map(|it| {
+            [Privilege::AllBuckets(it.id.clone()), Privilege::Creation(it.id.clone())]
+        });
+        let of_buckets = self.buckets().flat_map(|bucket| {
+            let ids = bucket.grants.keys().chain(bucket.prefix_grants.keys());
+            let lost = bucket.settings.all().filter(|it| it.after_restore() == AfterRestore::Off);
+            let rights = ids.map(|id| Privilege::Bucket(id.clone(), bucket.id));
+            rights.chain(lost.map(|it| it.privilege(bucket.id)))
+        });
+        let former_rights = self
+            .withdrawals
+            .keys()
+            .filter(|it| matches!(it, Privilege::Bucket(..)) && self.value_of(it).is_none());
+        let privileges = of_keys.chain(of_buckets).chain(former_rights.cloned()).filter_map(|it| {
+            let was_withdrawn = self.withdrawals.contains_key(&it);
+            self.value_of(&it).or(was_withdrawn.then_some(Value::Withdrawn(it)))
+        });
+        let values = revoked.cloned().map(Value::Revoked).chain(keys).chain(privileges);
+        let save = |value| SavedSetting {
+            name: self.name_of(&value),
+            withdrawals: self.withdrawals_of(&value),
+            value,
+        };
+        SavedSettings { cluster: self.cluster(), items: values.map(save).collect() }
+    }
+
+    /// The changes, in order, that bring `saved` back. They undo nothing that this map knows to be later.
+    pub fn changes_to_restore(&self, saved: &SavedSetting) -> Result<Vec<Change>, NotRestored> {
+        let (value, times) = (&saved.value, saved.withdrawals);
+        let known = self.withdrawals_of(value);
+        let change = match value.clone() {
+            Value::Key(key) => {
+                return match self.access_key(&key.id) {
+                    Some(held) if without_rights(held) == key => Ok(Vec::new()),
+                    None if known == 0 => Ok(vec![Change::ImportAccessKey(key)]),
+                    _ => Err(NotRestored::Changed),
+                };
+            }
+            Value::Revoked(id) => {
+                (known < times).then_some(Change::Recall(CatalogEntry::Revoked { id, times }))
+            }
+            Value::Withdrawn(_) => None,
+            Value::Grant(id, _) if self.access_key(&id).is_none() => {
+                return Err(NotRestored::NoKey);
+            }
+            Value::Grant(id, grant) => Some(Change::Grant { id, grant }),
+            Value::Setting(bucket, setting) => Some(Change::Configure { bucket, setting }),
+        };
+        let Some(privilege) = value.privilege() else { return Ok(Vec::from_iter(change)) };
+        if change.is_some() {
+            let is_gone = |id| self.bucket(id).is_none_or(|it| it.in_doubt);
+            match self.value_of(&privilege) {
+                Some(held) if held == *value && known >= times => return Ok(Vec::new()),
+                _ if privilege.bucket().is_some_and(is_gone) => return Err(NotRestored::NoBucket),
+                Some(_) if known >= times => return Err(NotRestored::Changed),
+                _ if known > times => return Err(NotRestored::Changed),
+                _ => {}
+            }
+        }
+        // The count comes back too, or the next withdrawal would not be seen to be later than the backup.
+        let count = CatalogEntry::Withdrawn { privilege, times };
+        let recall = (known < times && self.lacks(&count)).then_some(Change::Recall(count));
+        Ok(recall.into_iter().chain(change).collect())
+    }
+
+    /// `None` if it is off.
+    fn value_of(&self, privilege: &Privilege) -> Option<Value> {
+        let (id, grant) = match privilege {
+            Privilege::AllBuckets(id) => {
+                (id, Grant::AllBuckets(Some(self.access_key(id)?.all_buckets?)))
+            }
+            Privilege::Creation(id) => {
+                (id, self.access_key(id)?.creates_buckets.then_some(Grant::Creation(true))?)
+            }
+            Privilege::Bucket(id, bucket) => {
+                let held = self.bucket(*bucket)?;
+                match held.prefix_grants.get(id) {
+                    Some(part) => (id, Grant::Prefixes(*bucket, part.clone())),
+                    None => (id, Grant::Bucket(*bucket, Some(*held.grants.get(id)?))),
+                }
+            }
+            _ => {
+                let (bucket, setting) = self.setting_under(privilege)?;
+                return (setting != setting.off()).then_some(Value::Setting(bucket, setting));
+            }
+        };
+        Some(Value::Grant(id.clone(), grant))
+    }
+
+    fn withdrawals_of(&self, value: &Value) -> u64 {
+        let count = match value {
+            Value::Key(AccessKey { id, .. }) | Value::Revoked(id) => self.revocations.get(id),
+            _ => value.privilege().and_then(|it| self.withdrawals.get(&it)),
+        };
+        count.copied().unwrap_or(0)
+    }
+
+    fn name_of(&self, value: &Value) -> String {
+        if let Value::Key(AccessKey { id, .. }) | Value::Revoked(id) = value {
+            return format!("the key {id}");
+        }
+        let privilege = value.privilege();
+        let bucket = privilege.as_ref().and_then(|it| self.bucket(it.bucket()?));
+        let bucket = bucket.map_or("'*'", |it| &it.name);
+        match privilege {
+            Some(Privilege::Bucket(id, _) | Privilege::AllBuckets(id)) => {
+                format!("the right of {id} on {bucket}")
+            }
+            Some(Privilege::Creation(id)) => format!("the right of {id} to create buckets"),
+            Some(Privilege::PublicRead(_)) => format!("public reading of {bucket}"),
+            Some(Privilege::Cors(_)) => format!("the CORS rules of {bucket}"),
+            Some(Privilege::Lifecycle(_)) => format!("the lifecycle rules of {bucket}"),
+            _ => format!("a setting of {bucket}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{Epoch, Lifecycle, PrefixRight, Public, Right, Setting};
+
+    fn founded() -> Map {
+        let mut map = Map::new(ClusterId(1), (2, 3));
+        let key = AccessKey { id: "app".into(), secret: "secret".into(), ..AccessKey::default() };
+        let (name, access) = ("photos".into(), Default::default());
+        let create = Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access };
+        map.apply(&[Change::PutAccessKey(key), create]).unwrap();
+        map
+    }
+
+    fn changes() -> impl Strategy<Value = Vec<Change>> {
+        let bucket = founded().last_bucket;
+        let part = PrefixRight { right: Right::Read, prefixes: vec!["a/".into()] };
+        let grants = [None, Some(Right::Read), Some(Right::Owner)]
+            .into_iter()
+            .flat_map(|it| [Grant::Bucket(bucket, it), Grant::AllBuckets(it)])
+            .chain([Grant::Creation(true), Grant::Creation(false), Grant::Prefixes(bucket, part)]);
+        let settings = (0..3).flat_map(|nth| {
+            [
+                Setting::PublicRead([Public::No, Public::Unlisted, Public::Listed][nth]),
+                Setting::Cors(vec![1; nth].into()),
+                Setting::Lifecycle(Lifecycle(vec![Default::default(); nth].into())),
+            ]
+        });
+        let all = (grants.map(|grant| Change::Grant { id: "app".into(), grant }))
+            .chain(settings.map(|setting| Change::Configure { bucket, setting }))
+            .chain([Change::RemoveAccessKey { id: "app".into() }]);
+        prop::collection::vec(prop::sample::select(Vec::from_iter(all)), 0..12)
+    }
+
+    fn after(map: &Map, changes: Vec<Change>) -> Map {
+        let mut map = map.clone();
+        changes.iter().for_each(|it| _ = map.amend(it));
+        map
+    }
+
+    /// Gives how many it left.
+    fn restore(map: &mut Map, saved: &SavedSettings) -> usize {
+        let is_left =
+            |it: &&_| map.changes_to_restore(it).map(|it| map.apply(&it).unwrap()).is_err();
+        saved.items.iter().filter(is_left).count()
+    }
+
+    fn access(map: &Map) -> impl PartialEq + std::fmt::Debug + use<> {
+        let bucket = crate::Bucket::clone(map.bucket(map.last_bucket).unwrap());
+        let keys = Vec::from_iter(map.access_keys().cloned());
+        (keys, bucket.grants, bucket.prefix_grants, bucket.settings)
+    }
+
+    proptest! {
+        #[test]
+        fn all_comes_back_and_a_repeat_undoes_nothing_later(
+            [before_the_images, before_the_file, later] in [changes(), changes(), changes()],
+        ) {
+            let imaged = after(&founded(), before_the_images);
+            let map = after(&imaged, before_the_file);
+            let (saved, mut restored) = (map.saved_settings(), imaged.without_access().rebuilt(Epoch(0)));
+            prop_assert_eq!(restore(&mut restored, &saved), 0);
+            prop_assert_eq!(access(&restored), access(&map));
+
+            let mut changed = after(&restored, later);
+            let expected = access(&changed);
+            restore(&mut changed, &saved);
+            prop_assert_eq!(access(&changed), expected);
+        }
+    }
+}
