@@ -319,6 +319,9 @@ pub struct Status {
     /// Which those are.
     #[serde(default)]
     pub doubts: Vec<Doubt>,
+    /// How many objects and versions wait for `settle-disputes`.
+    #[serde(default)]
+    pub disputed: u64,
     /// By name.
     pub nodes: Vec<NodeStatus>,
     /// Their names.
@@ -420,6 +423,9 @@ pub struct DiskStatus {
     pub capacity_bytes: Option<u64>,
     /// How far its scrub has come, if one is under way.
     pub scrubbed_percent: Option<u8>,
+    /// Its part in [`Status::disputed`].
+    #[serde(skip)]
+    pub(super) disputes: Vec<(cairn_map::PartitionId, u64)>,
 }
 
 /// How a disk stands.

@@ -5,11 +5,13 @@ mod access;
 pub mod api;
 mod commands;
 mod console;
+pub mod disputes;
 mod maintenance;
 mod objects;
 mod plots;
 pub mod put_back;
 mod service;
+pub mod settings;
 mod status;
 mod tickets;
 mod token;
@@ -72,6 +74,8 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .route(SAFE_TO_STOP_PATH, get(safe_to_stop))
         .merge(plots::routes())
         .merge(put_back::routes())
+        .merge(settings::routes())
+        .merge(disputes::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .layer(from_fn_with_state(guard.clone(), token::check));

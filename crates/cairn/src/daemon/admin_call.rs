@@ -49,6 +49,8 @@ pub enum AdminCall {
     /// Answered with the version that is current on this disk, given the null version's key. It needs
     /// the third feature level.
     CurrentVersion(DiskId, Key),
+    /// Answered with some of this disk's disputed objects from this key on, and where to go on.
+    Disputed(DiskId, Key),
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -73,7 +75,7 @@ impl AdminCall {
             Self::AdminUrl | Self::CurrentVersion(..) => 3,
             Self::IsFinishing => 1,
             Self::Identify | Self::IsStopping => 3,
-            Self::OpenMissingDisks => 30,
+            Self::OpenMissingDisks | Self::Disputed(..) => 30,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
     }
@@ -136,6 +138,11 @@ impl Daemon {
             AdminCall::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
             AdminCall::CurrentVersion(disk, null) => {
                 return Ok(to_value(current_version(&store(disk)?, &null).await?)?);
+            }
+            AdminCall::Disputed(disk, start) => {
+                let is_clear = self.host()?.disputes_on(disk).is_some_and(|it| it.is_empty());
+                let start = (!is_clear).then_some(start);
+                return Ok(to_value(super::disputed::page(&store(disk)?, start).await?)?);
             }
             AdminCall::Picture(cells) => {
                 let pictures = self.host()?.disks().into_iter().filter_map(|(path, state)| {

@@ -49,6 +49,9 @@ pub struct LocalDisk {
     /// What counts against its capacity, and that capacity.
     pub fill_bytes: Option<(u64, u64)>,
     pub scrubbed_percent: Option<u8>,
+    /// How many disputed objects it has in each partition that has any.
+    #[serde(default)]
+    pub disputes: Vec<(cairn_map::PartitionId, u64)>,
 }
 
 impl Daemon {
@@ -186,8 +189,11 @@ impl Daemon {
                 }
                 _ => (None, None),
             };
+            let disputes =
+                if let DiskState::Serving(id) = *state { host.disputes_on(id) } else { None };
             LocalDisk {
                 path,
+                disputes: disputes.into_iter().flatten().collect(),
                 usage: device.as_ref().ok().and_then(|device| device.upgrade()?.usage()),
                 problem: stats
                     .is_none()

@@ -25,6 +25,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// after a rebuild of the registry, since a rebuild from an earlier map would not lead past that one.
 const REPLACE_EVERY: Duration = Duration::from_secs(600);
 const RETRY_EVERY: Duration = Duration::from_secs(10);
+/// A drive that hangs must not keep the others from closing.
+const RENEW_TIMEOUT: Duration = Duration::from_secs(3);
 /// A drive that hangs must not keep the others from giving their copies.
 const READ_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -37,7 +39,7 @@ pub async fn keep_on_each_disk(host: Arc<Host>) {
     let mut due = BTreeMap::new();
     loop {
         let map = host.node().map();
-        if map.partition_count() > 0 && map.placed_at().max(map.rebuilt_at()) <= map.ratified() {
+        if is_worth_keeping(&map) {
             let mut encoded = None;
             for replica in host.replicas() {
                 let due = due.entry((replica.disk, map.rebuilt_at())).or_insert_with(Instant::now);
@@ -54,6 +56,22 @@ pub async fn keep_on_each_disk(host: Arc<Host>) {
         drop(map);
         sleep(LOOK_EVERY).await;
     }
+}
+
+/// For a node that is stopping. An image of its disks then has the present placement, and the floors
+/// that show which objects of earlier images have been deleted.
+pub async fn renew(host: &Host) {
+    let (map, replicas) = (host.node().map(), host.replicas());
+    if is_worth_keeping(&map) {
+        let encoded = Some(map.without_access().encode());
+        let saves =
+            replicas.iter().map(async |it| save(&it.store, &map, &mut encoded.clone()).await);
+        timeout(RENEW_TIMEOUT, join_all(saves)).await.ok();
+    }
+}
+
+fn is_worth_keeping(map: &Map) -> bool {
+    map.partition_count() > 0 && map.placed_at().max(map.rebuilt_at()) <= map.ratified()
 }
 
 /// Writes nothing if the disk has an intact copy that is as good, and says whether it wrote.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use ureq::http::Response;
@@ -68,7 +69,7 @@ impl AdminClient {
         self.get(USAGE_PATH)
     }
 
-    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+    pub(super) fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         Ok(serde_json::from_str(&self.text_with_token(path)?)?)
     }
 
@@ -102,6 +103,12 @@ impl AdminClient {
     pub fn execute(&self, command: &Command) -> Result<Done> {
         let request = self.agent(COMMAND_TIMEOUT)?.post(format!("{}{COMMANDS_PATH}", self.url));
         self.parse(request.header("authorization", &self.authorization).send_json(command))
+    }
+
+    /// For a call that may take as long as a command.
+    pub(super) fn put<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        let request = self.agent(COMMAND_TIMEOUT)?.put(format!("{}{path}", self.url));
+        self.parse(request.header("authorization", &self.authorization).send_json(body))
     }
 
     pub(super) fn put_back(&self) -> Result<PutBackSession> {

@@ -1,8 +1,10 @@
 //! `cairn admin`: the operator's commands.
 
 mod client;
+mod disputes;
 mod put_back;
 mod safe_to_stop;
+mod settings;
 mod tables;
 mod verify;
 mod wait;
@@ -89,6 +91,20 @@ enum Action {
     SafeToStop(safe_to_stop::SafeToStopArgs),
     /// Writes the objects that `cairn check-disk --export` has saved. Fails if it leaves any, and names them
     PutBack(put_back::PutBackArgs),
+    /// Saves what a backup of the disks lacks: access keys with their secrets, rights, and CORS and lifecycle rules
+    SaveSettings {
+        /// A new file, which only you can then read
+        file: PathBuf,
+    },
+    /// Brings those back after a restore. Fails if it leaves any that have changed since, and names them
+    RestoreSettings {
+        /// What `save-settings` wrote
+        file: PathBuf,
+    },
+    /// Lists the objects that a restore has left disputed, as they may have been deleted
+    Disputes(disputes::Selection),
+    /// Keeps or deletes the disputed objects. Fails if it leaves any, and names them
+    SettleDisputes(disputes::SettleArgs),
     #[command(flatten)]
     Command(Command),
 }
@@ -102,6 +118,10 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
     match &args.action {
         Action::SafeToStop(question) => return question.run(&args, &client),
         Action::PutBack(export) => return export.run(&args, &client, &status),
+        Action::SaveSettings { file } => settings::save(&args, &client, file),
+        Action::RestoreSettings { file } => settings::restore(&args, &client, file),
+        Action::Disputes(selection) => selection.list(&args, &client, &status),
+        Action::SettleDisputes(order) => order.run(&args, &client, &status),
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),
@@ -130,6 +150,7 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
             if let Some(warning) = warning(command, &status).filter(|_| !args.yes) {
                 confirm(&warning)?;
             }
+            let client = args.node_with_a_later_map(command, &status)?.unwrap_or(client);
             let done = client.execute(command)?;
             args.show(&done, tables::done(&done))?;
             if matches!(command, Command::Scrub) && !args.json && std::io::stderr().is_terminal() {
@@ -158,6 +179,26 @@ impl AdminArgs {
             with.extend(unnamed.collect::<Vec<_>>());
         }
         Ok(command)
+    }
+
+    /// A node looks for the best map only among the nodes that its own has. So a rebuild begins at one
+    /// that joined later than the map of `status`, if there is any.
+    fn node_with_a_later_map(
+        &self,
+        command: &Command,
+        status: &Status,
+    ) -> Result<Option<AdminClient>> {
+        let (Command::RebuildRegistry { without, .. }, None) = (command, &self.config) else {
+            return Ok(None);
+        };
+        let manifest = Manifest::load(&self.cluster)?;
+        let unknown = manifest.nodes.iter().filter(|node| {
+            !without.contains(&node.name) && status.nodes.iter().all(|it| it.name != node.name)
+        });
+        let clients = unknown.map(|node| AdminClient::of(&manifest, node));
+        let epochs = clients.filter_map(|client| Some((client.status().ok()?.epoch, client)));
+        let latest = epochs.filter(|it| it.0 > status.epoch).max_by_key(|it| it.0);
+        Ok(latest.map(|(_, client)| client))
     }
 
     /// A node at a new address seems gone to its peers, but the operator's list still leads to it.

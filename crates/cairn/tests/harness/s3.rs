@@ -73,9 +73,23 @@ impl S3 {
 
     /// The body of a get of the bucket itself.
     pub fn get_bucket(&self, query: &[(&str, &str)]) -> Result<Vec<u8>, String> {
-        let mut action = self.bucket.get_object(Some(&self.credentials), "");
+        body(self.query("", query))
+    }
+
+    /// A get with a query. The answer is left as it came.
+    pub fn query(&self, key: &str, query: &[(&str, &str)]) -> Result<Response<Body>, ureq::Error> {
+        let mut action = self.bucket.get_object(Some(&self.credentials), key);
         query.iter().for_each(|&(name, value)| action.query_mut().insert(name, value));
-        body(self.agent.get(action.sign(SIGNED_FOR).as_str()).call())
+        self.agent.get(action.sign(SIGNED_FOR).as_str()).call()
+    }
+
+    /// Deletes a version for good, past any `GOVERNANCE` retention.
+    pub fn delete_version(&self, key: &str, id: &str) -> Result<(), String> {
+        let mut action = self.bucket.delete_object(Some(&self.credentials), key);
+        action.query_mut().insert("versionId", id);
+        let bypass = ("x-amz-bypass-governance-retention", "true");
+        body(self.agent.delete(signed(action, &[bypass])).header(bypass.0, bypass.1).call())
+            .map(drop)
     }
 
     pub fn delete_bucket(&self) -> Result<(), String> {

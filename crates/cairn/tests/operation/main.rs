@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
 
 mod admin;
+mod backup;
 mod balancers;
 mod certificates;
 mod check_disk;

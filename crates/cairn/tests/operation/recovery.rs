@@ -3,7 +3,7 @@
 use std::fs;
 use std::process::Command;
 
-use cairn::{Done, Manifest, WHOLE_PATH};
+use cairn::{DiskState, Done, Manifest, Status, WHOLE_PATH};
 
 use crate::harness::{Cluster, EtcdCluster, Signal, cairn, eventually, succeeded};
 
@@ -17,12 +17,13 @@ fn stopped_cluster(etcd: &EtcdCluster) -> Cluster {
     cluster
 }
 
-fn start_without_a_registry(cluster: &mut Cluster) {
-    (0..3).for_each(|node| cluster.spawn(node, &[]));
-    (0..3).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "holds no map"));
+pub fn start_without_a_registry(cluster: &mut Cluster) {
+    let count = cluster.manifest.nodes.len();
+    (0..count).for_each(|node| cluster.spawn(node, &[]));
+    (0..count).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "holds no map"));
 }
 
-fn lose_every_state_dir(cluster: &Cluster) {
+pub fn lose_every_state_dir(cluster: &Cluster) {
     for node in &cluster.manifest.nodes {
         let files = fs::read_dir(node.disks[0].parent().unwrap()).unwrap();
         let state = files.map(|it| it.unwrap().path()).filter(|it| !node.disks.contains(it));
@@ -279,4 +280,51 @@ fn one_rebuild_from_the_disks_is_enough_just_after_other_rebuilds() {
 
     cluster.admin(&["rebuild-registry", "--yes"]).unwrap();
     cluster.wait_until_whole();
+}
+
+/// A fourth node joins, and all are then ended by `signal`, with only their disks left.
+fn rebuild_just_after_growth(signal: Signal, rebuild: impl Fn(&Cluster) -> Result<String, String>) {
+    let mut etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    let wait_for_copies = |cluster: &Cluster| {
+        eventually("each node to have a copy of the map", || {
+            let logs = cluster.logs();
+            let count =
+                logs.iter().filter(|(_, log)| log.contains("has a copy of the map")).count();
+            (count == cluster.manifest.nodes.len()).then_some(()).ok_or(count.to_string())
+        });
+    };
+    wait_for_copies(&cluster);
+    cluster.extend(&etcd, 4);
+    cluster.spawn(3, &["--format"]);
+    let disks = |status: &Status| {
+        let all = status.nodes.iter().flat_map(|it| &it.disks);
+        Vec::from_iter(all.filter(|it| it.state != DiskState::Lost).filter_map(|it| it.id))
+    };
+    let grown = cluster.wait_for_status("the new disks", |status| disks(status).len() == 8);
+    cluster.admin(&["wait"]).unwrap();
+    wait_for_copies(&cluster);
+    (0..4).for_each(|node| cluster.end(node, signal));
+    etcd.wipe();
+    lose_every_state_dir(&cluster);
+    start_without_a_registry(&mut cluster);
+
+    eventually("a rebuild", || rebuild(&cluster));
+    let rebuilt = cluster.wait_for_status("the rebuilt map", |status| status.epoch >> 44 > 0);
+    let has_a_new_disk = disks(&grown)[6..].iter().any(|it| disks(&rebuilt).contains(it));
+    assert!(has_a_new_disk, "it was rebuilt from the map of three nodes");
+}
+
+#[test]
+fn a_rebuild_takes_the_map_of_a_node_that_the_first_nodes_copies_lack() {
+    rebuild_just_after_growth(Signal::KILL, |it| it.admin(&["rebuild-registry", "--yes"]));
+}
+
+#[test]
+fn a_node_that_stops_leaves_the_present_map_on_its_disks() {
+    rebuild_just_after_growth(Signal::TERM, |cluster| {
+        let mut command = cairn();
+        command.args(["admin", "rebuild-registry", "--yes", "--with", "n1,n2,n3,n4", "--config"]);
+        succeeded(command.arg(cluster.config_path(0)).output().unwrap())
+    });
 }

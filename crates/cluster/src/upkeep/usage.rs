@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{BucketId, Disk, Map, NodeId, PartitionId, Presence, REPLICAS};
+use cairn_map::{BucketId, Disk, DiskId, Map, NodeId, PartitionId, Presence, REPLICAS};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -30,6 +30,12 @@ impl Host {
             async move { Arc::new(host.count_usage(&map, buckets).await) }.boxed()
         };
         self.usage_counts.run(self.node.broadcast_period(), count).await
+    }
+
+    /// How many disputed objects `disk` has, by partition. `None` if it does not serve, or is counting.
+    pub fn disputes_on(self: &Arc<Self>, disk: DiskId) -> Option<BTreeMap<PartitionId, u64>> {
+        let count = self.node.peek_map().partition_count();
+        Some(self.table_if_ready(disk, count)?.disputes())
     }
 
     /// The pause between two checks of the quotas. By default it is 2 s, and 8 s with 1,000 nodes.

@@ -12,6 +12,7 @@
 
 mod claims;
 mod current;
+mod disputes;
 mod expire;
 mod failed_puts;
 mod list;

@@ -196,9 +196,9 @@ impl DiskOpener<'_> {
                          admin rebuild-registry --without THEIR,NAMES`, and restart this node"
                     }
                     Cause::EarlierRelease => {
-                        ". If no machine was restored from a backup, keep its data in place instead: run \
-                         `cairn admin never-restored true`, restart each node with such a disk, and \
-                         then run `cairn admin accept-survivors`"
+                        ". If nothing was restored, or every disk is from one backup, keep its data in place \
+                         instead: run `cairn admin never-restored true`, restart each node with such a \
+                         disk, and then run `cairn admin accept-survivors` and `never-restored false`"
                     }
                     Cause::LostTimeline => "",
                 };

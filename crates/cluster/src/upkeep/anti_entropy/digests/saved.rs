@@ -13,7 +13,7 @@ use crate::message::Digest;
 
 /// Digests that were saved under another are worked out afresh. Raise the first number with any change
 /// to [`SavedDigests`], or to how a key's partition, slice, digest or usage is found.
-const FORMAT: [u8; 2] = [2, Kind::ALL.len() as u8];
+const FORMAT: [u8; 2] = [3, Kind::ALL.len() as u8];
 /// The store is locked while they are copied.
 const MAX_DAMAGED_KEYS: usize = 4096;
 
@@ -32,10 +32,14 @@ struct SavedPartition {
     objects: Vec<(u8, Digest)>,
     tombstones: Vec<(Birth, u8, (Digest, i64))>,
     usage: BTreeMap<BucketId, Usage>,
+    disputes: u64,
 }
 
 impl SavedPartition {
-    fn of(id: PartitionId, Summary { objects, tombstones, entries, usage }: &Summary) -> Self {
+    fn of(
+        id: PartitionId,
+        Summary { objects, tombstones, entries, usage, disputes }: &Summary,
+    ) -> Self {
         let objects = (0..=u8::MAX).zip(*objects).filter(|(_, it)| *it != Digest::default());
         let tombstones = tombstones.iter().map(|(&(born, slice), &sum)| (born, slice as u8, sum));
         Self {
@@ -44,12 +48,14 @@ impl SavedPartition {
             objects: objects.collect(),
             tombstones: tombstones.collect(),
             usage: usage.clone(),
+            disputes: *disputes,
         }
     }
 
     fn into_summary(self) -> Box<Summary> {
         let mut summary = Summary::empty();
         (summary.entries, summary.usage) = (self.entries, self.usage);
+        summary.disputes = self.disputes;
         for (slice, digest) in self.objects {
             summary.objects[usize::from(slice)] = digest;
         }

@@ -1,0 +1,31 @@
+# A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy
+
+Kind: lasting errors. Status: partly fixed. Found by: the review of commit fa590a3d.
+
+## How it showed
+
+Images of 0.1.0 were restored with an empty etcd. Every disk diverged, and the only remedy that kept the data in place was allowed "if no machine was restored".
+
+## Cause
+
+Such disks [have no timeline](../disks-without-a-timeline.md), so they cannot show that their writes are of one history. The remedy needs just that, and the images of one backup meet it.
+
+## Fix
+
+`status` and the runbooks now give that remedy for a backup too. No rule changed.
+
+## Where else it was sought
+
+Images from 0.2.0 on have timelines.
+
+## Test
+
+The remedy's own is `diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored`, which passed before as well. The new steps were run once on real images of 0.1.0, and served all 50 objects that were checked.
+
+## Cost
+
+None.
+
+## What is left
+
+It takes an operator's word. Admitting such disks unasked was weighed and not built: images of two histories look the same, and merging those can undo a later put.

@@ -1,0 +1,28 @@
+# A restored backup cannot be listed, and a disputed version under a lock cannot be settled
+
+Kind: lasting errors. Status: fixed. Found by: the review of commit fa590a3d.
+
+## How it showed
+
+Each object that was deleted between two images of a backup was disputed after the restore. Listings failed for good, and `status` named no cause. The only remedy for a version was to delete it, which a lock forbids.
+
+## Cause
+
+The disks' copies of the map were up to ten minutes old, so the rebuilt map lacked the floors that the later images had settled. Nothing counted disputes, and nothing but a delete ended that of a version.
+
+## Fix
+
+A node that stops renews the copy on its disks. The last image of a backup by the guide then has those floors, and the deletes hold with no dispute.
+Where disputes remain, `status` counts them, `cairn admin disputes` lists them, and `settle-disputes` keeps or deletes them. [The design](../what-a-backup-brings-back.md).
+
+## Where else it was sought
+
+Disputed uploads block no listing and can be aborted, so they are still only in the log. Disputed claims need nothing.
+
+## Test
+
+`a_backup_that_is_taken_under_deletes_comes_back_whole_with_nothing_else_left` and `so_do_snapshots_of_running_nodes_once_their_disputes_are_settled` (`cairn/tests/operation/backup.rs`).
+
+## Cost
+
+One write of the map to each disk at a stop, for at most 3 s. The saved digests have a new format, so each disk reads its index once after the upgrade. Each write tests one more bit, which was not timed, and makes no further call.
