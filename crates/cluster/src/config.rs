@@ -36,6 +36,9 @@ pub struct Config {
     /// How long a write that has its quorum waits for the third replica, before recording it as
     /// behind.
     pub behind_after: Duration,
+    /// How long conditional writes are left in peace after a spell of changes to buckets that fence
+    /// every partition. Further such changes wait meanwhile.
+    pub fence_lull: Duration,
     /// Whether a machine may be restored from a snapshot with its memory. If so, two members are no
     /// proof: every read also hears the third, or has the registry confirm the two.
     ///
@@ -95,6 +98,7 @@ impl Default for Config {
             min_part_bytes: 5 * MIB,
             quorum_timeout: Duration::from_secs(5),
             behind_after: Duration::from_millis(200),
+            fence_lull: Duration::from_secs(1),
             memory_snapshots: true,
             lone_reads: true,
             min_hedge: Duration::from_millis(10),

@@ -4,12 +4,18 @@
 //! has heard of it serves a coordinator that has not. So a change that fences is *in force* once a
 //! quorum of every partition has heard of it, and until then some nodes may go on without it.
 
-use crate::{Bucket, Epoch, Level, Map, Privilege, Setting};
+use crate::{Bucket, Change, Epoch, Level, Map, Privilege, Setting};
 
 impl Map {
     /// Whether taking a right away fences. Below this level, a node finds out only by asking.
     pub fn fences_rights(&self) -> bool {
         self.active_level() >= Level::THIRD
+    }
+
+    /// Whether `change` would fence every partition, if it were made next.
+    pub fn is_fenced_by(&self, change: &Change) -> bool {
+        let mut next = self.successor();
+        next.amend(change).is_ok() && next.fenced_at > self.fenced_at
     }
 
     /// Comes with every change that takes away a right on objects.
@@ -51,7 +57,7 @@ impl Map {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{AccessKey, Change, ClusterId, Grant, PrefixRight, Public, Right};
+    use crate::{AccessKey, ClusterId, Grant, PrefixRight, Public, Right};
 
     #[test]
     fn only_taking_a_right_away_fences_and_only_from_the_third_level_on() {
@@ -81,8 +87,9 @@ mod tests {
                 (public(Public::No), false),
                 (Change::RemoveAccessKey { id: "app".into() }, true),
             ] {
-                map.apply(std::slice::from_ref(&change)).unwrap();
                 let fences = takes_away && level == Level::THIRD;
+                assert_eq!(map.is_fenced_by(&change), fences, "{change:?} at {level}");
+                map.apply(std::slice::from_ref(&change)).unwrap();
                 assert_eq!(map.fenced_at() == map.epoch(), fences, "{change:?} at {level}");
                 let awaited = match change {
                     Change::Configure { .. } => map.settings_fenced_by(map.bucket(bucket).unwrap()),

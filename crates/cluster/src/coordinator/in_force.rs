@@ -18,6 +18,8 @@ use crate::{Coordinator, Error, Node, ProposeError};
 
 /// For a barrier that is about all buckets. No bucket has this id.
 const NO_BUCKET: BucketId = BucketId(0);
+/// A change is refused if other fences keep putting off its turn for so many times a lull's length.
+const MAX_WAIT_LULLS: u32 = 10;
 
 /// Why a change of a key's rights is not acknowledged.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -91,6 +93,21 @@ impl Coordinator {
             self.enforce(fenced_by).await.or(Err(RightsError::NotInForce))?;
         }
         Ok(made?)
+    }
+
+    /// Holds up a change to a bucket during a lull between fences, if it would fence. A key's
+    /// rights are not changed by clients, and never wait.
+    pub(super) async fn await_turn_to_fence(&self, change: &Change) -> Result<(), Error> {
+        let node = &self.node;
+        let deadline = node.now() + node.config.fence_lull * MAX_WAIT_LULLS;
+        let delay = || node.follower.lulls.lock().delay(node.now());
+        while let Some(delay) = delay().filter(|_| node.map().is_fenced_by(change)) {
+            if node.now() + delay > deadline {
+                return Err(Error::Overloaded);
+            }
+            node.env.runtime.sleep(delay).await;
+        }
+        Ok(())
     }
 
     /// Done when the fences up to `epoch`, which this node's map has reached, are in force.

@@ -1,0 +1,61 @@
+//! Changes to one bucket fail no request of another.
+
+use std::cell::Cell;
+
+use cairn_bench::history::Condition;
+use cairn_cluster::{Config, Error};
+use cairn_map::{BucketAccess, NodeId, Public, Setting, Versioning};
+use cairn_sim::cluster::machinery::Timing;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::{Layout, ms};
+use futures::future::{join, join_all};
+
+use crate::stage::*;
+
+/// Makes change `turn` of those that keep fencing for the bucket `number`.
+async fn fence(stage: &Stage, node: NodeId, number: usize, turn: usize) -> Result<(), Error> {
+    let machine = stage.machine(node);
+    let changed = machine.perform(async move |host| {
+        let (node, name) = (host.coordinator(), format!("own-{number}"));
+        if node.bucket(&name).await.is_err() {
+            node.create_bucket(&name, 0, BucketAccess::default()).await?;
+        }
+        let id = node.bucket(&name).await?.id;
+        let setting = match number % 3 {
+            0 => Setting::Versioning([Versioning::Enabled, Versioning::Suspended][turn % 2]),
+            1 => Setting::PublicRead([Public::Listed, Public::No][turn % 2]),
+            _ => return node.delete_bucket(id).await,
+        };
+        node.configure(id, setting).await
+    });
+    changed.await.expect("it runs")
+}
+
+#[test]
+fn conditional_writes_succeed_while_other_buckets_keep_changing_through_every_node() {
+    let as_shipped = |layout: &mut Layout| {
+        layout.config.fence_lull = Config::default().fence_lull;
+        layout.timing = Timing::Random(ms(20));
+    };
+    holds_with(as_shipped, async |stage| {
+        let is_over = Cell::new(false);
+        let keep_fencing = async |(number, node)| {
+            let mut turn = 0;
+            while !is_over.get() {
+                fence(&stage, node, number, turn).await.expect("each change has its turn");
+                turn += 1;
+            }
+        };
+        let write = async {
+            for number in 0..10 {
+                sleep(ms(300)).await;
+                let put = stage.client(WRITER).put_if(&number.to_string(), 100, Condition::Absent);
+                put.await.expect("a conditional put succeeds");
+            }
+            is_over.set(true);
+        };
+        let nodes = [A, B, C, WRITER, READER].repeat(3).into_iter().enumerate();
+        join(join_all(nodes.map(|it| keep_fencing(it))), write).await;
+        Ok(())
+    });
+}
