@@ -120,6 +120,16 @@ impl Body {
         self.unread.clone()
     }
 
+    pub(crate) fn has_met_damage(&self) -> bool {
+        self.has_met_damage
+    }
+
+    /// One byte of the same version, from any member.
+    pub(crate) fn byte_at(&self, offset: u64) -> Self {
+        let range = ByteRange::Between(offset, offset);
+        Self::new(&self.node, self.key.clone(), self.value, range, self.priority)
+    }
+
     /// Goes on from what the replica in `seat` has opened. Gives the metadata.
     pub(crate) fn start(&mut self, route: Route, seat: Seat, contents: Contents) -> Bytes {
         let Contents { lease, seeks, .. } = contents;

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use super::Replica;
 
 /// A disk with more damage than this is mended over several scrubs, which report the rest again.
-const MAX_KEYS: usize = 100_000;
+pub(super) const MAX_KEYS: usize = 100_000;
 
 /// The keys that await repair.
 #[derive(Default)]

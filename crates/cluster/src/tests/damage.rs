@@ -82,3 +82,23 @@ async fn a_long_object_whose_first_window_is_lost_fails_before_any_byte_is_promi
     let opened = stage.client.get(&stage.bucket, "k", ByteRange::ALL.into()).await;
     assert_eq!(opened.err(), Some(Error::Damaged));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_writes_nothing_more_until_the_block_that_it_lacked_can_be_had() {
+    for rotten in [&[1, 2, 3][..], &[1, 2]] {
+        let (stage, bytes) = (Stage::new().await, body(1, 20 * WINDOW));
+        stage.put("k", &bytes).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        stage.down(&[1, 2, 3][rotten.len()..]);
+        rotten.iter().for_each(|&disk| stage.rot(disk, &bytes[18 * WINDOW + 100..][..16]));
+        assert!(stage.get("k").await.is_err());
+        sleep(Duration::from_secs(120)).await;
+        let writes = stage.disk_writes();
+        sleep(Duration::from_secs(120)).await;
+        assert_eq!(stage.disk_writes(), writes);
+        if rotten.len() == 2 {
+            stage.down(&[]);
+            assert_mended(&stage, rotten).await;
+        }
+    }
+}

@@ -190,6 +190,11 @@ impl Stage {
         page.entries.iter().filter(|(_, stat)| stat.object.is_some()).count()
     }
 
+    /// How many writes all the disks have done.
+    pub fn disk_writes(&self) -> u64 {
+        self.disks.iter().map(|it| it.disk.lock().counters().writes).sum()
+    }
+
     /// Flips a bit where `disk` has `bytes`.
     pub fn rot(&self, disk: u32, bytes: &[u8]) {
         let mut disk = self.disks[disk as usize - 1].disk.lock();
