@@ -113,7 +113,7 @@ impl Daemon {
         to_message(&outcome)
     }
 
-    async fn carry_out(&self, Addressed { to, admin_call }: Addressed) -> Result<Value> {
+    async fn carry_out(self: Arc<Self>, Addressed { to, admin_call }: Addressed) -> Result<Value> {
         let name = &self.config.name;
         ensure!(to == *name, "it does not run at its address, which is now that of {name}");
         let store = |disk| {

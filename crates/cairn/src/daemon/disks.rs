@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use cairn_cluster::{DiskSpec, DiskState, Format, Host};
 use cairn_disk::{Device, Disk, Options, Usage};
 use cairn_store::Stats;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
@@ -31,6 +31,8 @@ pub struct Devices {
     by_path: Mutex<BTreeMap<PathBuf, Result<Weak<Disk>, String>>>,
     /// The last opening of each path that was given up. Until it ends, it holds a thread.
     hung: Mutex<BTreeMap<PathBuf, AbortHandle>>,
+    /// Why the configuration file did not load when missing drives were last to be looked for.
+    config_error: Mutex<Option<String>>,
     /// Shared by an operator's commands, which must not find a path taken by a retry.
     turn: RwLock<()>,
 }
@@ -78,7 +80,9 @@ impl Daemon {
             return;
         }
         // A path that has been taken out of the file may have another use by now.
-        let (Ok(host), Ok(config)) = (self.host(), Config::load(&self.config_path)) else { return };
+        let config = Config::load(&self.config_path);
+        *self.devices.config_error.lock() = config.as_ref().err().map(|it| format!("{it:#}"));
+        let (Ok(host), Ok(config)) = (self.host(), config) else { return };
         let listed = config.disks.iter().filter(|path| missing.contains_key(*path));
         let opened = join_all(listed.map(|path| self.open(path, Format::Never))).await;
         opened.into_iter().flatten().for_each(|spec| host.add_disk(spec));
@@ -135,7 +139,17 @@ impl Daemon {
     ///
     /// Only a path that the configuration file lists is touched. So the disk is still there after
     /// a restart, and the admin token is no licence to overwrite any file on the machine.
-    pub(super) async fn add_disks(&self, wanted: Option<PathBuf>, asked: Format) -> Result<()> {
+    pub(super) async fn add_disks(
+        self: &Arc<Self>,
+        wanted: Option<PathBuf>,
+        asked: Format,
+    ) -> Result<()> {
+        // Each path that is released must be taken again, even if the caller hangs up.
+        let this = self.clone();
+        tokio::spawn(async move { this.add_listed_disks(wanted, asked).await }).await?
+    }
+
+    async fn add_listed_disks(&self, wanted: Option<PathBuf>, asked: Format) -> Result<()> {
         let host = self.host()?;
         let _turn = self.devices.turn.read().await;
         let mut paths = Config::load(&self.config_path)?.disks;
@@ -156,13 +170,17 @@ impl Daemon {
             !paths.is_empty(),
             "that is in service already; to start afresh, drain it or declare it lost first"
         );
-        try_join_all(paths.iter().map(|path| self.add_disk(host, path, asked))).await.map(drop)
+        let outcomes = join_all(paths.iter().map(|path| self.add_disk(host, path, asked))).await;
+        let errors = outcomes.into_iter().filter_map(Result::err).map(|it| format!("{it:#}"));
+        let errors = Vec::from_iter(errors);
+        ensure!(errors.is_empty(), "{}", errors.join("\n"));
+        Ok(())
     }
 
     async fn add_disk(&self, host: &Arc<Host>, path: &Path, asked: Format) -> Result<()> {
         let name = path.to_string_lossy();
         let busy = || format!("{name} is still busy; `cairn admin status` says with what");
-        if !timeout(ADMISSION_TIMEOUT, host.release_disk(&name)).await.with_context(busy)? {
+        if !host.release_disk(&name, ADMISSION_TIMEOUT).await.with_context(busy)? {
             return Ok(());
         }
         let spec = self.open(path, asked).await.map_err(anyhow::Error::msg)?;
@@ -178,6 +196,10 @@ impl Daemon {
         let host = self.host()?;
         let states: BTreeMap<_, _> = host.disks().into_iter().collect();
         let devices = self.devices.by_path.lock().clone();
+        let explain = |why| match &*self.devices.config_error.lock() {
+            Some(error) => format!("{why}. It is not tried again until this is mended: {error}"),
+            None => why,
+        };
         let disks = devices.into_iter().map(|(path, device)| {
             let state = states.get(&*path.to_string_lossy()).unwrap_or(&DiskState::Opening);
             let (stats, fault) = match *state {
@@ -191,7 +213,7 @@ impl Daemon {
                 usage: device.as_ref().ok().and_then(|device| device.upgrade()?.usage()),
                 problem: stats
                     .is_none()
-                    .then(|| device.err().unwrap_or_else(|| state.to_string()))
+                    .then(|| device.err().map_or_else(|| state.to_string(), explain))
                     .or(fault),
                 fill_bytes: stats.as_ref().map(|stats| (stats.used_bytes, stats.capacity_bytes)),
                 scrubbed_percent: stats.as_ref().and_then(|stats| stats.scrubbed_percent),

@@ -265,3 +265,27 @@ fn disks_that_all_leave_their_paths_are_a_trouble_and_serve_until_they_are_put_b
     cluster
         .wait_for_status("all to be well", |it| it.troubles.is_empty() && it.warnings.is_empty());
 }
+
+#[test]
+fn a_disk_rejoins_after_an_add_has_failed_on_another_path() {
+    let cluster = Cluster::dev(&["--faults"]);
+    let disk = &cluster.manifest.nodes[0].disks[0];
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    fail_and_wait_for_the_rebuild(&cluster, disk);
+    assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
+
+    let config = fs::read_to_string(cluster.config_path(0)).unwrap();
+    let wrong = config.replace("disks = [", "disks = [\"not-mounted/disk\", ");
+    fs::write(cluster.config_path(0), &wrong).unwrap();
+    let error = cluster.admin(&["add", "n1", "--yes"]).unwrap_err();
+    Control::default().apply_to(disk).unwrap();
+    cluster.wait_for_status("it to rejoin", |status| {
+        matches!(state(status, disk), Some((DiskState::Up, 1..)))
+    });
+    assert!(error.contains("not-mounted") && error.contains(disk.to_str().unwrap()), "{error}");
+
+    fs::write(cluster.config_path(0), wrong + "\n[").unwrap();
+    cluster.wait_for_status("a word on why the other is not looked for", |status| {
+        says(status, &disk.with_file_name("not-mounted/disk"), "cairn.toml is wrong")
+    });
+}

@@ -53,10 +53,21 @@ fn nor_is_it_when_an_operator_adds_it_afresh() {
     holds(async |stage| {
         fail_with_a_write_under_way(&stage).await;
         let machine = stage.machine(A);
-        let released = machine.perform(async |host| host.release_disk("0").await).await;
-        assert_eq!(released, Some(true));
+        let released = machine.perform(async |host| host.release_disk("0", ms(30_000)).await).await;
+        assert_eq!(released, Some(Some(true)));
         machine.offer_drives();
         sleep(ms(1000)).await;
+        expect_it_to_be_waited_for(&stage).await
+    });
+}
+
+#[test]
+fn a_disk_rejoins_after_an_operator_has_waited_in_vain_for_its_release() {
+    holds(async |stage| {
+        fail_with_a_write_under_way(&stage).await;
+        let machine = stage.machine(A);
+        let released = machine.perform(async |host| host.release_disk("0", ms(100)).await).await;
+        assert_eq!(released, Some(None));
         expect_it_to_be_waited_for(&stage).await
     });
 }
