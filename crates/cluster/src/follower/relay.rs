@@ -55,6 +55,11 @@ impl Follower {
         }
     }
 
+    /// Says that this node has given the lease up, if it had it.
+    pub fn note_resignation(&self) {
+        self.relay.lock().is_controller = false;
+    }
+
     /// Whether this node held the lease when it last asked.
     pub fn is_controller(&self) -> bool {
         self.relay.lock().is_controller

@@ -1,14 +1,34 @@
 //! Planned work: ending a maintenance on time, and judging whether nodes are safe to stop.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use cairn_map::{Change, Map, NodeId, Presence, registry};
 
 use super::Host;
 use super::fitness::{Fault, place};
+use crate::OperationError;
 use crate::message::Answer;
 
+/// How far apart the clocks that date a maintenance may be, if there is no third to decide.
+const MAX_DISAGREEMENT_MS: u64 = 60_000;
+
 impl Host {
+    /// Its end is a time of day, which the right clocks will judge. So a wrong one must not choose it.
+    pub(super) async fn start_maintenance(
+        &self,
+        nodes: Vec<NodeId>,
+        limit: Duration,
+    ) -> Result<(), OperationError> {
+        let time = self.node.cluster_time().await.ok();
+        let time = time.filter(|it| it.latest_ms - it.earliest_ms <= MAX_DISAGREEMENT_MS);
+        let until_ms =
+            time.ok_or(OperationError::UnknownTime)?.latest_ms + limit.as_millis() as u64;
+        let start = |node| Change::StartMaintenance { node, until_ms };
+        let changes = nodes.into_iter().map(start).collect();
+        Ok(self.follower().propose_together(changes, |_| Ok(())).await??)
+    }
+
     /// Why requests could fail if `nodes` stopped now; nothing if they are safe to stop.
     ///
     /// The nodes that are `stopping` count as stopped. So do those in maintenance, or two operators
@@ -96,7 +116,7 @@ pub(super) fn needed_nodes(map: &Map) -> impl Iterator<Item = String> {
     map.maintenance().filter_map(|(node, _)| {
         let away = map.disks_of(node).filter(|disk| disk.presence == Presence::Silent);
         let count = away
-            .flat_map(|disk| map.partitions_of(disk))
+            .flat_map(|disk| map.partitions_of(disk).filter(|(_, it)| it.seats.contains(&disk.id)))
             .filter(|(_, it)| it.seats.iter().any(|&seat| map.seated(seat).is_gone()))
             .count();
         let name = &map.node(node).filter(|_| count > 0)?.name;

@@ -83,12 +83,7 @@ impl Host {
             Operation::AcceptSurvivor(partition) => self.accept(vec![partition]).await,
             Operation::TrustRegistry => self.trust_registry().await,
             Operation::SetNeverRestored(is_so) => self.set_never_restored(is_so).await,
-            Operation::StartMaintenance(nodes, limit) => {
-                let until_ms = self.node.time_of_day_ms().await + limit.as_millis() as u64;
-                let start = |node| Change::StartMaintenance { node, until_ms };
-                let changes = nodes.into_iter().map(start).collect();
-                Ok(self.follower().propose_together(changes, |_| Ok(())).await??)
-            }
+            Operation::StartMaintenance(nodes, limit) => self.start_maintenance(nodes, limit).await,
             Operation::Scrub => self.ask_every_node(|| Question::Scrub).await,
             Operation::ForgetFutureDates => {
                 let last_s = self.node.time_of_day_ms().await / 1000;

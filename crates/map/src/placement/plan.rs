@@ -28,6 +28,8 @@ pub struct Obstacles {
     pub outdated: BTreeSet<DiskId>,
     /// The disks that are given up and still answer, as one does that has left its path.
     pub doomed: BTreeSet<DiskId>,
+    /// The disks that have been away for long enough to be given up, even if that is planned.
+    pub long_absent: BTreeSet<DiskId>,
     /// How often each partition has been moved off a disk that was nearly full.
     pub early_reliefs: BTreeMap<PartitionId, u32>,
 }
@@ -35,7 +37,8 @@ pub struct Obstacles {
 /// Why a step is taken, most urgent first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reason {
-    /// The disk that was joining is no longer in service, has no room, or cannot reach a member that stays.
+    /// The disk that was joining is no longer in service, has long been away, has no room, or cannot
+    /// reach a member that stays.
     Cancel,
     /// Two members are lost, or all three.
     Reseat,
@@ -189,7 +192,9 @@ impl<'a> Planner<'a> {
                 && (self.layout.is_active(from)
                     || !self.fits(to, 0, REBUILD_FILL_PERCENT)
                     || self.has_room_elsewhere(id, to));
-            let is_stuck = self.is_stranded(id, from, to) || self.blocks_vetting(id, moving);
+            let is_stuck = self.is_stranded(id, from, to)
+                || self.awaits_an_absentee(id, from, to)
+                || self.blocks_vetting(id, moving);
             if !self.layout.fleet.in_service[to] || overfull || is_stuck {
                 self.layout.hand_over(id, to, from);
                 let change = Change::CancelMove { partition: id };
@@ -209,6 +214,13 @@ impl<'a> Planner<'a> {
         hides(moving.to)
             && seats.iter().any(|&seat| seat != moving.from && hides(seat))
             && seats.into_iter().filter(votes).count() > 1
+    }
+
+    /// Whether a move waits for a maintenance to end, and had better not. While it is open, every quorum
+    /// needs both members that stay. Only a rebuild that has nowhere else to go loses nothing by that.
+    fn awaits_an_absentee(&self, id: PartitionId, from: DiskIndex, to: DiskIndex) -> bool {
+        self.obstacles.long_absent.contains(&self.layout.fleet.disks[to].id)
+            && (!self.is_away(from) || self.has_room_elsewhere(id, to))
     }
 
     /// Whether some disk has the room to join a partition instead of `to`.

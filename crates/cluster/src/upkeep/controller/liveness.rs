@@ -10,6 +10,7 @@ use cairn_map::placement::Obstacles;
 use cairn_map::registry::Report;
 use cairn_map::{Change, Disk, DiskId, Epoch, Map, NodeId, Presence};
 
+use super::absences::{Absence, Absences};
 use crate::{DiskReport, Instant, NodeReport, Upkeep};
 
 #[derive(Default)]
@@ -31,6 +32,10 @@ pub(super) struct Liveness {
     /// When each node was last away or cut off during a maintenance. Its disks' silence until then is
     /// planned. One that does not work while the node does is given up as usual.
     planned_absence: BTreeMap<NodeId, Duration>,
+    /// How long disks had been silent when this controller began.
+    earlier: Absences,
+    /// The disks that have been silent for `rebuild_after`, planned or not.
+    long_absent: BTreeSet<DiskId>,
 }
 
 struct Heard {
@@ -41,6 +46,10 @@ struct Heard {
 }
 
 impl Liveness {
+    pub fn new(earlier: Absences) -> Self {
+        Self { earlier, ..Self::default() }
+    }
+
     pub fn hear(&mut self, reports: Vec<Report>, now: Instant, upkeep: &Upkeep) {
         let elapsed = self.last_poll.replace(now).map_or(Duration::ZERO, |last| now - last);
         let earlier = std::mem::take(&mut self.nodes);
@@ -86,11 +95,15 @@ impl Liveness {
         heard.at.is_some_and(|at| self.listened - at < upkeep.silent_after)
     }
 
-    /// The nodes that report, and have a disk open.
-    fn storing(&self, upkeep: &Upkeep) -> impl Iterator<Item = (NodeId, &NodeReport)> {
+    /// The nodes that report.
+    pub fn reporting(&self, upkeep: &Upkeep) -> impl Iterator<Item = (NodeId, &NodeReport)> {
         let recent = self.nodes.iter().filter(|(_, heard)| self.is_recent(heard, upkeep));
-        let reports = recent.map(|(&node, heard)| (node, &heard.report));
-        reports.filter(|(_, report)| report.disks.iter().any(|disk| disk.serving))
+        recent.map(|(&node, heard)| (node, &heard.report))
+    }
+
+    /// Those of them that have a disk open.
+    fn storing(&self, upkeep: &Upkeep) -> impl Iterator<Item = (NodeId, &NodeReport)> {
+        self.reporting(upkeep).filter(|(_, report)| report.disks.iter().any(|disk| disk.serving))
     }
 
     /// Those of them that are severed from most of the others, whichever side has noticed.
@@ -133,7 +146,8 @@ impl Liveness {
     }
 
     pub fn obstacles(&self) -> Obstacles {
-        let mut obstacles = Obstacles::default();
+        let mut obstacles =
+            Obstacles { long_absent: self.long_absent.clone(), ..Obstacles::default() };
         for (&node, Heard { report, .. }) in &self.nodes {
             obstacles.severed.extend(report.severed.iter().map(|&peer| (node, peer)));
             obstacles.full.extend(report.disks.iter().filter(|it| it.lacks_room).map(|it| it.disk));
@@ -151,6 +165,7 @@ impl Liveness {
         self.excused.retain(|&disk, _| map.disk(disk).is_some());
         self.up.retain(|&disk, _| map.disk(disk).is_some());
         self.serving.retain(|&disk, _| map.disk(disk).is_some());
+        self.long_absent.clear();
         self.note_planned_absences(map, upkeep);
         let verdict = |disk: &Disk| {
             let presence = self.presence(disk, upkeep);
@@ -162,15 +177,27 @@ impl Liveness {
 
     fn note_planned_absences(&mut self, map: &Map, upkeep: &Upkeep) {
         let mut absences = std::mem::take(&mut self.planned_absence);
-        let is_present = |node: NodeId| {
-            let reports = self.nodes.get(&node).is_some_and(|heard| self.is_recent(heard, upkeep));
-            reports && !self.cut_off.contains(&node)
-        };
+        let is_present = |node| self.is_present(node, upkeep);
         // A node that is back when its maintenance ends still has time to open its disks.
         absences.retain(|&node, _| is_present(node));
         let away = map.maintenance().filter(|&(node, _)| !is_present(node));
         absences.extend(away.map(|(node, _)| (node, self.listened)));
         self.planned_absence = absences;
+    }
+
+    fn is_present(&self, node: NodeId, upkeep: &Upkeep) -> bool {
+        let reports = self.nodes.get(&node).is_some_and(|heard| self.is_recent(heard, upkeep));
+        reports && !self.cut_off.contains(&node)
+    }
+
+    /// What to add to the `silence` of a disk for the time before this controller. It must first have
+    /// had a chance to hear the disk itself.
+    fn earlier_silence(&self, disk: &Disk, silence: Duration, upkeep: &Upkeep) -> Duration {
+        if silence < self.listened.max(upkeep.silent_after) {
+            return Duration::ZERO;
+        }
+        let Absence { whole, unplanned } = self.earlier.of(disk);
+        if self.is_present(disk.node, upkeep) { unplanned } else { whole }
     }
 
     fn presence(&mut self, disk: &Disk, upkeep: &Upkeep) -> Presence {
@@ -193,8 +220,13 @@ impl Liveness {
         let delay = if is_given_up { upkeep.report_every * 2 } else { Duration::ZERO };
         let news_after = self.up.get(&disk.id).map(|&up| up + delay);
         let returned = heard_at == Some(self.listened) && heard_at > news_after;
-        let planned_until = self.planned_absence.get(&disk.node).copied().unwrap_or_default();
-        let unplanned_silence = silence.min(self.listened - planned_until);
+        let absence = silence + self.earlier_silence(disk, silence, upkeep);
+        if absence >= upkeep.rebuild_after {
+            self.long_absent.insert(disk.id);
+        }
+        let planned_until = self.planned_absence.get(&disk.node);
+        let unplanned_silence =
+            planned_until.map_or(absence, |&it| absence.min(self.listened - it));
         match disk.presence {
             _ if failed || unplanned_silence >= upkeep.rebuild_after => Presence::GivenUp,
             _ if returned && disk.stopped.is_none() => Presence::Up,

@@ -3,21 +3,24 @@
 //! It keeps nothing that is not in the map, but for timers, so it may die at any step. And two at
 //! once would only waste work, as each change is checked against the map that it lands on.
 
+mod absences;
 mod early_reliefs;
+mod election;
 mod liveness;
 mod quotas;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{Hash, Hasher};
-use std::pin::pin;
 
 use cairn_map::placement::{Obstacles, RELIEF_FILL_PERCENT, Reason};
 use cairn_map::{
-    Change, Disk, DiskId, Epoch, Map, PartitionId, Presence, Shortfall, placement, registry,
+    Change, Disk, DiskId, Epoch, Map, NodeId, PartitionId, Presence, Shortfall, placement, registry,
 };
-use futures::future::{join_all, join3, select};
+use futures::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use self::absences::Absences;
 use self::early_reliefs::EarlyReliefs;
 use self::liveness::Liveness;
 use super::Host;
@@ -67,51 +70,12 @@ struct Controller<'a> {
     compacted_at: Epoch,
 }
 
-impl Host {
-    /// Whether this node held the lease when it last asked.
-    pub fn is_controller(&self) -> bool {
-        self.follower().is_controller()
-    }
-
-    /// Acts as the controller whenever this node holds the lease.
-    pub(super) async fn stand_for_controller(&self) {
-        let lease = self.upkeep.lease;
-        let holds = || async {
-            if self.follower().may_be_in_another_cluster() {
-                return false;
-            }
-            let holder = self.node.env.registry.campaign(self.id(), lease).await;
-            holder.inspect(|&it| self.follower().note_controller(self.id(), it)) == Ok(self.id())
-        };
-        loop {
-            if holds().await {
-                tracing::info!(path = "elected", "this node is now the controller");
-                let renewing = async {
-                    self.sleep(lease / 3).await;
-                    while holds().await {
-                        self.sleep(lease / 3).await;
-                    }
-                };
-                let has_quota = Notify::new();
-                let acting = join3(
-                    Controller::new(self).run(&has_quota),
-                    self.keep_vouching(),
-                    self.keep_checking_quotas(&has_quota),
-                );
-                select(pin!(renewing), pin!(acting)).await;
-                *self.shortfall.lock() = None;
-            }
-            self.sleep(lease / 2).await;
-        }
-    }
-}
-
 impl<'a> Controller<'a> {
-    fn new(host: &'a Host) -> Self {
+    fn new(host: &'a Host, absences: Absences) -> Self {
         Self {
             host,
             job: host.node.job("controller", None, "moves"),
-            liveness: Liveness::default(),
+            liveness: Liveness::new(absences),
             planned: None,
             reliefs: BTreeMap::new(),
             least_used_bytes: BTreeMap::new(),
@@ -125,7 +89,8 @@ impl<'a> Controller<'a> {
         }
     }
 
-    async fn run(mut self, has_quota: &Notify) {
+    /// Keeps in `peers` the other nodes that report.
+    async fn run(mut self, has_quota: &Notify, peers: &Mutex<Vec<NodeId>>) {
         let Host { node, upkeep, .. } = self.host;
         let mut reports_due = node.now();
         loop {
@@ -135,6 +100,12 @@ impl<'a> Controller<'a> {
                 reports_due = node.now() + period;
                 if let Ok(reports) = node.env.registry.reports(None).await {
                     self.liveness.hear(reports, node.now(), upkeep);
+                    *peers.lock() = self
+                        .liveness
+                        .reporting(upkeep)
+                        .map(|it| it.0)
+                        .filter(|&it| it != node.id)
+                        .collect();
                     self.doomed = self.find_doomed(&node.map()).await;
                 }
                 if node.map().buckets().any(|it| it.settings.quota_bytes.is_some()) {
@@ -315,6 +286,7 @@ fn explain(map: &Map, shortfall: &Shortfall) -> String {
 fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3::new();
     (&obstacles.severed, &obstacles.full, &obstacles.doomed, &obstacles.outdated).hash(&mut hasher);
+    obstacles.long_absent.hash(&mut hasher);
     for disk in map.disks() {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
         (disk.partitions.len(), disk.leftover.len(), disk.unsynced.len()).hash(&mut hasher);

@@ -177,7 +177,34 @@ fn one_wrong_clock_neither_ends_a_maintenance_early_nor_prolongs_it() {
     }
 }
 
-/// It reaches the registry, so it stays the controller, and can read no other clock.
+#[test]
+fn a_maintenance_is_not_dated_by_two_clocks_that_disagree() {
+    in_maintenance(A_DAY, async |world| {
+        let runtime = world.machine(B).life().expect("it runs").runtime;
+        runtime.set_wall_error_ms(A_DAY.as_millis() as i64);
+        let shorten = Operation::StartMaintenance(vec![AWAY], ms(8000));
+        let cut = world.cut(A, [C, NodeId(4), AWAY]);
+        let refusal = world.operate(A, shorten.clone()).await.expect_err("it would last a day");
+        assert!(refusal.contains("clocks"), "{refusal}");
+        drop(cut);
+        order(&world, shorten).await?;
+        until("it has ended", || world.map().maintenance().count() == 0).await
+    });
+}
+
+#[test]
+fn a_maintenance_ends_though_the_controller_reaches_only_a_clock_that_is_behind() {
+    in_maintenance(ms(8000), async |world| {
+        let controller = world.registry.controller().expect("it has placed the partitions");
+        let mut peers = (1..=5).map(NodeId).filter(|&it| it != controller);
+        let slow = world.machine(peers.next().expect("there are four"));
+        slow.life().expect("it runs").runtime.set_wall_error_ms(-(A_DAY.as_millis() as i64));
+        let _cut = world.cut(controller, peers);
+        until("it has ended", || world.map().maintenance().count() == 0).await
+    });
+}
+
+/// Until it resigns, it can read no other clock.
 #[test]
 fn a_maintenance_ends_though_the_controller_is_cut_off_from_its_peers() {
     in_maintenance(A_DAY, async |world| {

@@ -2,6 +2,7 @@
 
 pub mod availability;
 pub mod broken_nodes;
+mod controllers;
 pub mod empty_nodes;
 pub mod hung_peers;
 pub mod no_majority;
