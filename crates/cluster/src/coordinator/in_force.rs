@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use cairn_map::{Bucket, BucketId, Change, Epoch, Grant, Map, Public, Rule, Setting};
 use futures::FutureExt;
+use parking_lot::Mutex;
 
+use crate::follower::Lulls;
 use crate::message::Op;
 use crate::single_flight::SingleFlight;
 use crate::{Coordinator, Error, Node, ProposeError};
@@ -40,11 +42,18 @@ pub(super) struct Barriers {
     /// Every fence up to this epoch is in force.
     passed: AtomicU64,
     runs: SingleFlight<bool>,
+    /// Between the rights that are taken away through this node. Other fences do not count, so no
+    /// client can hold up a revocation.
+    lulls: Mutex<Lulls>,
 }
 
 impl Barriers {
     pub fn new(node: &Node) -> Self {
-        Self { passed: AtomicU64::new(0), runs: SingleFlight::new(node.env.runtime.clone()) }
+        Self {
+            passed: AtomicU64::new(0),
+            runs: SingleFlight::new(node.env.runtime.clone()),
+            lulls: Mutex::new(Lulls::new(node.config.fence_lull)),
+        }
     }
 }
 
@@ -86,6 +95,14 @@ impl Coordinator {
         id: &str,
         change: Change,
     ) -> Result<Arc<Map>, RightsError> {
+        let (node, lulls) = (&self.node, &self.barriers.lulls);
+        if node.map().is_fenced_by(&change) {
+            let delay = || lulls.lock().delay(node.now());
+            while let Some(delay) = delay() {
+                node.env.runtime.sleep(delay).await;
+            }
+            lulls.lock().note_fence(node.now());
+        }
         let made = self.guard.reshape(change).await;
         // A repeat is told that there is no such key, which must be as true as a success.
         if let Ok(_) | Err(ProposeError::Refused(_)) = made {
@@ -95,8 +112,7 @@ impl Coordinator {
         Ok(made?)
     }
 
-    /// Holds up a change to a bucket during a lull between fences, if it would fence. A key's
-    /// rights are not changed by clients, and never wait.
+    /// Holds up a change to a bucket during a lull between fences, if it would fence.
     pub(super) async fn await_turn_to_fence(&self, change: &Change) -> Result<(), Error> {
         let node = &self.node;
         let deadline = node.now() + node.config.fence_lull * MAX_WAIT_LULLS;

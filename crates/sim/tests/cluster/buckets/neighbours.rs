@@ -1,10 +1,10 @@
-//! Changes to one bucket fail no request of another.
+//! Changes to one bucket or access key fail no request of another.
 
 use std::cell::Cell;
 
 use cairn_bench::history::Condition;
 use cairn_cluster::{Config, Error};
-use cairn_map::{BucketAccess, NodeId, Public, Setting, Versioning};
+use cairn_map::{AccessKey, BucketAccess, Change, NodeId, Public, Setting, Versioning};
 use cairn_sim::cluster::machinery::Timing;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Layout, ms};
@@ -31,18 +31,18 @@ async fn fence(stage: &Stage, node: NodeId, number: usize, turn: usize) -> Resul
     changed.await.expect("it runs")
 }
 
-#[test]
-fn conditional_writes_succeed_while_other_buckets_keep_changing_through_every_node() {
+/// Makes conditional puts while fifteen others each keep making a `change`, given their number and turn.
+fn writes_succeed_beside(change: impl AsyncFn(&Stage, usize, usize) + Copy + Sync + 'static) {
     let as_shipped = |layout: &mut Layout| {
         layout.config.fence_lull = Config::default().fence_lull;
         layout.timing = Timing::Random(ms(20));
     };
-    holds_with(as_shipped, async |stage| {
+    holds_with(as_shipped, async move |stage| {
         let is_over = Cell::new(false);
-        let keep_fencing = async |(number, node)| {
+        let keep_fencing = async |number| {
             let mut turn = 0;
             while !is_over.get() {
-                fence(&stage, node, number, turn).await.expect("each change has its turn");
+                change(&stage, number, turn).await;
                 turn += 1;
             }
         };
@@ -54,8 +54,28 @@ fn conditional_writes_succeed_while_other_buckets_keep_changing_through_every_no
             }
             is_over.set(true);
         };
-        let nodes = [A, B, C, WRITER, READER].repeat(3).into_iter().enumerate();
-        join(join_all(nodes.map(|it| keep_fencing(it))), write).await;
+        join(join_all((0..15).map(&keep_fencing)), write).await;
         Ok(())
+    });
+}
+
+#[test]
+fn conditional_writes_succeed_while_other_buckets_keep_changing_through_every_node() {
+    writes_succeed_beside(async |stage, number, turn| {
+        let node = [A, B, C, WRITER, READER][number % 5];
+        fence(stage, node, number, turn).await.expect("each change has its turn");
+    });
+}
+
+#[test]
+fn conditional_writes_succeed_while_an_operator_revokes_many_keys() {
+    writes_succeed_beside(async |stage, number, turn| {
+        let (machine, id) = (stage.machine(READER), format!("{number}-{turn}"));
+        let revoked = machine.perform(async move |host| {
+            let key = AccessKey { id: id.clone(), ..AccessKey::default() };
+            host.restore_guard().reshape(Change::PutAccessKey(key)).await.expect("all is well");
+            host.coordinator().revoke(&id).await
+        });
+        revoked.await.expect("it runs").expect("all is well");
     });
 }
