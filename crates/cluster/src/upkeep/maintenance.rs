@@ -20,10 +20,12 @@ impl Host {
         nodes: Vec<NodeId>,
         limit: Duration,
     ) -> Result<(), OperationError> {
-        let time = self.node.cluster_time().await.ok();
-        let time = time.filter(|it| it.latest_ms - it.earliest_ms <= MAX_DISAGREEMENT_MS);
-        let until_ms =
-            time.ok_or(OperationError::UnknownTime)?.latest_ms + limit.as_millis() as u64;
+        let now_ms = match self.node.cluster_time().await {
+            Ok(it) if it.latest_ms - it.earliest_ms <= MAX_DISAGREEMENT_MS => it.latest_ms,
+            Ok(_) => return Err(OperationError::UnknownTime),
+            Err(_) => self.node.env.runtime.wall_ms(),
+        };
+        let until_ms = now_ms + limit.as_millis() as u64;
         let start = |node| Change::StartMaintenance { node, until_ms };
         let changes = nodes.into_iter().map(start).collect();
         Ok(self.follower().propose_together(changes, |_| Ok(())).await??)
