@@ -200,6 +200,18 @@ impl Liveness {
         if self.is_present(disk.node, upkeep) { unplanned } else { whole }
     }
 
+    /// How long `disk` is waited for. A drained one needs no rebuild, and until it is given up, a node
+    /// that runs without it counts as away.
+    fn patience(&self, disk: &Disk, upkeep: &Upkeep) -> Duration {
+        let is_drained = disk.draining && disk.partitions.is_empty() && disk.leftover.is_empty();
+        let runs = |node| self.is_present(node, upkeep) && self.nodes[&node].report.started;
+        if is_drained && runs(disk.node) {
+            upkeep.rebuild_after.min(upkeep.silent_after)
+        } else {
+            upkeep.rebuild_after
+        }
+    }
+
     fn presence(&mut self, disk: &Disk, upkeep: &Upkeep) -> Presence {
         let excused = self.excused.entry(disk.id).or_insert((disk.opened_at, self.listened));
         if excused.0 != disk.opened_at {
@@ -228,7 +240,7 @@ impl Liveness {
         let unplanned_silence =
             planned_until.map_or(absence, |&it| absence.min(self.listened - it));
         match disk.presence {
-            _ if failed || unplanned_silence >= upkeep.rebuild_after => Presence::GivenUp,
+            _ if failed || unplanned_silence >= self.patience(disk, upkeep) => Presence::GivenUp,
             _ if returned && disk.stopped.is_none() => Presence::Up,
             Presence::Up if silence >= upkeep.silent_after => Presence::Silent,
             unchanged => unchanged,

@@ -1,6 +1,6 @@
 //! Nodes that hold nothing are in the map, and count when most nodes must answer.
 
-use cairn_cluster::Error;
+use cairn_cluster::{Error, Operation};
 use cairn_disk::Faults;
 use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -35,6 +35,29 @@ fn a_node_whose_disk_was_rebuilt_elsewhere_does_not_count_as_away() {
         let created = stage.client(WRITER).find_or_create_bucket("albums").await;
         assert!(created.is_ok(), "three of four nodes are not enough: {created:?}");
         mend_the_drive_of_c(&stage);
+        Ok(())
+    });
+}
+
+#[test]
+fn nor_does_a_drained_node_whose_drive_is_pulled() {
+    holds(async |stage| {
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        until("it is drained", || {
+            let disk = stage.disk(C);
+            disk.partitions.is_empty() && disk.leftover.is_empty()
+        })
+        .await?;
+        let drive = stage.drive(&stage.disk(C));
+        drive.set_in_place(false);
+        stage.restart(C);
+        stage.machine(A).crash(Crash::Power);
+        sleep(ms(5000)).await;
+        let created = stage.client(WRITER).find_or_create_bucket("albums").await;
+        assert!(created.is_ok(), "three of four nodes are not enough: {created:?}");
+        drive.set_in_place(true);
         Ok(())
     });
 }
