@@ -1,20 +1,21 @@
 //! Changes to one bucket or access key fail no request of another.
 
 use std::cell::Cell;
+use std::rc::Rc;
 
 use cairn_bench::history::Condition;
 use cairn_cluster::{Config, Error};
 use cairn_map::{AccessKey, BucketAccess, Change, NodeId, Public, Setting, Versioning};
 use cairn_sim::cluster::machinery::Timing;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Layout, ms};
+use cairn_sim::cluster::{Layout, World, ms, script};
 use futures::future::{join, join_all};
 
 use crate::stage::*;
 
 /// Makes change `turn` of those that keep fencing for the bucket `number`.
-async fn fence(stage: &Stage, node: NodeId, number: usize, turn: usize) -> Result<(), Error> {
-    let machine = stage.machine(node);
+async fn fence(world: &World, node: NodeId, number: usize, turn: usize) -> Result<(), Error> {
+    let machine = world.machine(node);
     let changed = machine.perform(async move |host| {
         let (node, name) = (host.coordinator(), format!("own-{number}"));
         if node.bucket(&name).await.is_err() {
@@ -32,45 +33,49 @@ async fn fence(stage: &Stage, node: NodeId, number: usize, turn: usize) -> Resul
 }
 
 /// Makes conditional puts while fifteen others each keep making a `change`, given their number and turn.
-fn writes_succeed_beside(change: impl AsyncFn(&Stage, usize, usize) + Copy + Sync + 'static) {
-    let as_shipped = |layout: &mut Layout| {
+fn writes_succeed_beside(change: impl AsyncFn(&World, usize, usize) + Copy + Sync + 'static) {
+    let layout = || {
+        let mut layout = Layout::plain(5);
         layout.config.fence_lull = Config::default().fence_lull;
-        layout.timing = Timing::Random(ms(20));
+        layout.config.quorum_timeout = Config::default().quorum_timeout;
+        layout.timing = Timing::Random(ms(80));
+        layout
     };
-    holds_with(as_shipped, async move |stage| {
+    let scene = async move |world: Rc<World>| {
         let is_over = Cell::new(false);
         let keep_fencing = async |number| {
             let mut turn = 0;
             while !is_over.get() {
-                change(&stage, number, turn).await;
+                change(&world, number, turn).await;
                 turn += 1;
             }
         };
         let write = async {
             for number in 0..10 {
                 sleep(ms(300)).await;
-                let put = stage.client(WRITER).put_if(&number.to_string(), 100, Condition::Absent);
+                let put = world.client(A).put_if(&number.to_string(), 100, Condition::Absent);
                 put.await.expect("a conditional put succeeds");
             }
             is_over.set(true);
         };
         join(join_all((0..15).map(&keep_fencing)), write).await;
         Ok(())
-    });
+    };
+    campaign(4).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
 }
 
 #[test]
 fn conditional_writes_succeed_while_other_buckets_keep_changing_through_every_node() {
-    writes_succeed_beside(async |stage, number, turn| {
-        let node = [A, B, C, WRITER, READER][number % 5];
-        fence(stage, node, number, turn).await.expect("each change has its turn");
+    writes_succeed_beside(async |world, number, turn| {
+        let node = NodeId(1 + number as u32 % 5);
+        fence(world, node, number, turn).await.expect("each change has its turn");
     });
 }
 
 #[test]
 fn conditional_writes_succeed_while_an_operator_revokes_many_keys() {
-    writes_succeed_beside(async |stage, number, turn| {
-        let (machine, id) = (stage.machine(READER), format!("{number}-{turn}"));
+    writes_succeed_beside(async |world, number, turn| {
+        let (machine, id) = (world.machine(B), format!("{number}-{turn}"));
         let revoked = machine.perform(async move |host| {
             let key = AccessKey { id: id.clone(), ..AccessKey::default() };
             host.restore_guard().reshape(Change::PutAccessKey(key)).await.expect("all is well");
