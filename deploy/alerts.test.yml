@@ -30,3 +30,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, instance: n1 }
             exp_annotations: { summary: "n1 is overloaded, and tells clients to slow down. See 'A node sheds load'." }
+  - name: damage that stays pages, and damage that is repaired does not
+    interval: 1m
+    input_series:
+      - series: cairn_damaged_objects{instance="n1"}
+        values: 0 20x20
+      - series: cairn_damaged_objects{instance="n2"}
+        values: 0 20x3 0x17
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: CairnDamageStays
+        exp_alerts:
+          - exp_labels: { severity: page, instance: n1 }
+            exp_annotations: { summary: "n1 has damaged objects that are not being repaired, and may have no good copy. Replace no disk, and run `cairn admin status`." }

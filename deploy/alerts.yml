@@ -13,6 +13,17 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Two copies were lost and the third may have missed writes. See 'Two disks of a partition are lost'."
+      - alert: CairnDamageStays
+        expr: cairn_damaged_objects > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged objects that are not being repaired, and may have no good copy. Replace no disk, and run `cairn admin status`."
+      - alert: CairnMapMismatch
+        expr: cairn_map_mismatch > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The rules of {{ $labels.instance }} gave another map than a peer's. See docs/upgrading.md."
       - alert: CairnNodeDown
         expr: up{job="cairn"} == 0 or cairn_ready == 0
         for: 5m
@@ -24,7 +35,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} cannot use the registry. See 'etcd is down'."
+          summary: "{{ $labels.instance }} cannot use the registry, which may be down or full. See 'etcd is down'."
       - alert: CairnRequestsFail
         expr: sum by (job) (rate(cairn_s3_requests_total{status="5xx"}[5m])) > 0.01 * sum by (job) (rate(cairn_s3_requests_total[5m]))
         for: 5m
@@ -42,7 +53,13 @@ groups:
         for: 6h
         labels: { severity: ticket }
         annotations:
-          summary: "Some data has had fewer than three good copies for longer than a rebuild takes."
+          summary: "The cluster has not been whole for longer than a rebuild takes. `cairn admin status` says why."
+      - alert: CairnWarns
+        expr: max by (job) (cairn_warnings) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Something is broken, though the cluster is whole. `cairn admin status` says what."
       - alert: CairnDiskDown
         expr: cairn_disk_up == 0
         for: 10m

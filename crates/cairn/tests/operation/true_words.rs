@@ -1,6 +1,7 @@
 //! "Drained", "whole" and "safe to stop" are true when they are said.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use cairn::{AdminClient, DiskState, WHOLE_PATH};
@@ -13,6 +14,13 @@ fn wait_until_idle(cluster: &Cluster, node: usize) {
         let before = cluster.metric(node, "cairn_disk_writes");
         std::thread::sleep(Duration::from_secs(6));
         (cluster.metric(node, "cairn_disk_writes") == before).then_some(()).ok_or_else(String::new)
+    });
+}
+
+fn wait_for_metric(cluster: &Cluster, node: usize, name: &str, wanted: fn(u64) -> bool) {
+    eventually(name, || {
+        let value = cluster.metric(node, name);
+        wanted(value).then_some(()).ok_or(value.to_string())
     });
 }
 
@@ -73,6 +81,7 @@ fn no_node_is_safe_to_stop_while_the_registry_takes_no_reports() {
     body(agent().post(format!("{}/v3/maintenance/alarm", etcd.endpoints()[0])).send(alarm))
         .unwrap();
     cluster.wait_for_complaint(0, WHOLE_PATH, "takes no reports from 3 nodes");
+    wait_for_metric(&cluster, 0, "cairn_registry_up", |up| up == 0);
     let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[0]);
     let verdict = eventually("a verdict", || {
         client.text_with_token("/v1/safe-to-stop?node=n2").map_err(|it| it.to_string())
@@ -100,8 +109,7 @@ fn known_issue_an_idle_drive_that_fails_only_writes_counts_as_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "only the node that has met it warns")]
-fn known_issue_status_lacks_the_warnings_that_other_nodes_have_of_the_registry() {
+fn status_has_the_warnings_that_other_nodes_have_of_the_registry() {
     let etcd = EtcdCluster::start();
     let mut cluster = Cluster::on_etcd(&etcd, 3);
     cluster.end(2, Signal::TERM);
@@ -118,4 +126,41 @@ fn known_issue_status_lacks_the_warnings_that_other_nodes_have_of_the_registry()
     };
     eventually("a warning", || warns(2).then_some(()).ok_or_else(String::new));
     assert!(warns(0) && warns(1), "only the node that has met it warns");
+    wait_for_metric(&cluster, 2, "cairn_warnings", |count| count > 0);
+}
+
+#[test]
+fn a_cluster_without_a_controller_is_not_whole() {
+    let etcd = EtcdCluster::start();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    etcd.put("/cairn/controller", "");
+    cluster.wait_for_complaint(0, WHOLE_PATH, "there is no controller");
+    wait_for_metric(&cluster, 1, "cairn_troubles", |count| count > 0);
+    // A holder that has no lease is replaced.
+    etcd.put("/cairn/controller", "\u{1}");
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn an_object_that_is_damaged_on_every_disk_is_counted_until_it_is_put_again() {
+    let mut cluster = Cluster::dev(&["--disks", "1", "--disk-size", "64MiB"]);
+    let (s3, motif) = (cluster.s3(0, "photos"), b"a motif to find!");
+    s3.create_bucket().unwrap();
+    s3.put("rotten", &motif.repeat(1000)).unwrap();
+    cluster.wait_until_whole();
+    cluster.stop_dev();
+    for path in cluster.manifest.nodes.iter().flat_map(|it| &it.disks) {
+        let (image, file) = (fs::read(path).unwrap(), fs::File::options().write(true).open(path));
+        let at = image.windows(motif.len()).position(|it| it == motif).unwrap();
+        file.unwrap().write_all_at(b"rot", at as u64).unwrap();
+    }
+    cluster.start_dev(&[]);
+    eventually("each node to count it", || {
+        s3.get("rotten").unwrap_err();
+        cluster.admin(&["scrub"])?;
+        let counts = [0, 1, 2].map(|node| cluster.metric(node, "cairn_damaged_objects"));
+        (counts == [1; 3]).then_some(()).ok_or(format!("{counts:?}"))
+    });
+    eventually("a put", || s3.put("rotten", b"fresh"));
+    wait_for_metric(&cluster, 0, "cairn_damaged_objects", |count| count == 0);
 }

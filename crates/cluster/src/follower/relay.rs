@@ -31,6 +31,8 @@ const MIN_TIMEOUT: Duration = Duration::from_millis(50);
 /// While the log is busy, a controller that fails to relay is given so many periods. It is most
 /// likely just slow, and would lose every race itself if a thousand nodes went back to appending.
 const FORBEARANCE_PERIODS: u32 = 1000;
+/// A node asks for the lease about as often as it reports.
+const MAX_REPORTS_WITHOUT_CONTROLLER: u32 = 20;
 
 /// What this node knows of the competition for the registry.
 #[derive(Default)]
@@ -38,6 +40,8 @@ pub(super) struct Relay {
     /// This node and the controller, if that is another.
     ends: Option<(NodeId, NodeId)>,
     is_controller: bool,
+    /// How many of this node's reports the registry has taken since it last named a controller.
+    reports_without_controller: u32,
     contended_until: Instant,
     busy_until: Instant,
     /// Since when the controller has relayed nothing that it was asked to.
@@ -50,6 +54,7 @@ impl Follower {
         let (ends, mut relay) =
             ((own != controller).then_some((own, controller)), self.relay.lock());
         relay.is_controller = own == controller;
+        relay.reports_without_controller = 0;
         if std::mem::replace(&mut relay.ends, ends) != ends {
             relay.failing_since = None;
         }
@@ -58,6 +63,18 @@ impl Follower {
     /// Whether this node held the lease when it last asked.
     pub fn is_controller(&self) -> bool {
         self.relay.lock().is_controller
+    }
+
+    /// Says that the registry has taken a report.
+    pub fn note_report(&self) {
+        let count = &mut self.relay.lock().reports_without_controller;
+        *count = count.saturating_add(1);
+    }
+
+    /// Whether the registry works, and yet has long given this node neither the lease nor its holder.
+    /// Reports are counted and not time, so that an outage or a pause is not taken for that.
+    pub fn finds_no_controller(&self) -> bool {
+        self.relay.lock().reports_without_controller > MAX_REPORTS_WITHOUT_CONTROLLER
     }
 
     /// Says that the last `losses` swaps have all been lost.

@@ -15,7 +15,7 @@ use super::Etcd;
 use super::layout::{decode, encode};
 use super::messages::{Compare, KeyValue, Operation, Range};
 use super::metrics::{Failure, Look, Process};
-use crate::registry::{Error, Run, RunId};
+use crate::registry::{Error, Registry, Run, RunId};
 
 pub(super) const HIDDEN: &str = "too few of etcd's members show their start times, so each node that \
     starts takes etcd to have restarted; list every member in `registry.etcd`, and if they serve \
@@ -200,6 +200,15 @@ impl Etcd {
     /// Whether this client can tell when etcd restarts. If not, its warnings say what to do.
     pub async fn shows_restarts(&self) -> Result<bool, Error> {
         Ok(self.census(&Record::default()).await?.can_tell())
+    }
+
+    /// Only the controller checks the run again and again. Another node would keep a warning for good.
+    pub(super) async fn look_again(&self) -> Result<(), Error> {
+        if !self.warnings().is_empty() {
+            self.census(&self.record().await?.0).await?;
+            self.raft_lead().await?;
+        }
+        Ok(())
     }
 
     async fn census(&self, recorded: &Record) -> Result<Census, Error> {
