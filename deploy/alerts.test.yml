@@ -43,3 +43,15 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, instance: n1 }
             exp_annotations: { summary: "n1 has damaged objects that are not being repaired, and may have no good copy. Replace no disk, and run `cairn admin status`." }
+  - name: only a certificate that is about to expire raises a ticket
+    interval: 1m
+    input_series:
+      - { series: 'cairn_certificate_expiry_timestamp_seconds{instance="n1"}', values: 86400x5 }
+      - { series: 'cairn_certificate_expiry_timestamp_seconds{instance="n2"}', values: 8640000x5 }
+      - { series: 'cairn_certificate_expiry_timestamp_seconds{instance="plain"}', values: 0+0x5 }
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: CairnCertificateExpires
+        exp_alerts:
+          - exp_labels: { severity: ticket, instance: n1 }
+            exp_annotations: { summary: "The certificate of n1 has less than a week left. Renew it." }

@@ -60,6 +60,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Something is broken, though the cluster is whole. `cairn admin status` says what."
+      - alert: CairnCertificateExpires
+        expr: (cairn_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: { severity: ticket }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has less than a week left. Renew it."
       - alert: CairnDiskDown
         expr: cairn_disk_up == 0
         for: 10m

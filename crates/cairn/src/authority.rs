@@ -59,8 +59,7 @@ impl Authority {
     /// node has moved. One that somebody else has signed is left alone.
     pub fn certify(&self, node: &Config) -> Result<()> {
         let Some(tls) = &node.tls else { return Ok(()) };
-        let ip = node.listen.reachable(node.listen.s3).ip();
-        let host = tls.host.clone().unwrap_or_else(|| ip.to_string());
+        let host = node.tls_host();
         if tls.certificate_file.exists()
             && !self.has_signed_for_another(&tls.certificate_file, &host)
         {

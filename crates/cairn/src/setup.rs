@@ -152,6 +152,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     for config in configs.iter().filter(|it| revised.contains(&&*it.name)) {
         bundles::check(&shared, config)?;
     }
+    configs.iter().try_for_each(|config| bundles::check_certificates(&shared, config))?;
     for file in configs.iter().flat_map(|it| [&it.secret_file, &it.admin_token_file]) {
         ensure!(
             file.exists() || !file.starts_with(&shared),

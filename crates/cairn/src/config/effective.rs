@@ -25,6 +25,7 @@ pub async fn check(args: &CheckConfigArgs) -> Result<()> {
     if config.registry.embedded.is_none() {
         config.registry.connect_to_etcd(None)?;
     }
+    config.certificate_warnings().for_each(|warning| eprintln!("Warning: {warning}."));
     let given = Value::Table(std::fs::read_to_string(&args.file)?.parse::<Table>()?);
     let mut text = "# This file is valid. On this machine, a node would use:".to_owned();
     for (name, value) in settings(&config) {

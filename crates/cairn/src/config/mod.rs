@@ -1,5 +1,6 @@
 //! A node's configuration file. `docs/configuration.md` describes each setting.
 
+mod certificate;
 mod draft;
 mod effective;
 mod registry;
@@ -21,6 +22,7 @@ use cairn_store::{Geometry, LatencyLimits};
 use cairn_units::{some_capacity, some_duration};
 use serde::Deserialize;
 
+pub use self::certificate::{Flaw, validity};
 pub use self::draft::{Draft, Setting, revise};
 pub use self::effective::{CheckConfigArgs, check};
 pub use self::registry::RegistrySettings;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::Path;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use crate::config::Config;
 use crate::{secrets, system};
@@ -29,6 +29,21 @@ pub fn check(shared: &Path, config: &Config) -> Result<()> {
         Some(file) => bail!("{} would need {}; put it there first", config.name, file.display()),
         None => Ok(()),
     }
+}
+
+/// Fails if a certificate in `shared` is out of date. It has most likely been renewed on its machine,
+/// where a copy of the bundle would overwrite the good one.
+pub fn check_certificates(shared: &Path, config: &Config) -> Result<()> {
+    for (file, flaw) in config.certificate_flaws() {
+        ensure!(
+            name_in(shared, file).is_none() || !flaw.locks_everybody_out(),
+            "the certificate in {} {flaw}, and would be copied to {}; put a valid one and its key \
+             there first",
+            file.display(),
+            config.name
+        );
+    }
+    Ok(())
 }
 
 fn name_in<'a>(folder: &Path, path: &'a Path) -> Option<&'a Path> {

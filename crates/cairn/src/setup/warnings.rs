@@ -9,7 +9,8 @@ use crate::config::Config;
 
 /// For a cluster of these nodes.
 pub fn of(machines: &[Machine], nodes: &[Config]) -> impl Iterator<Item = String> {
-    [plain_etcd(nodes), unused_zone(machines, nodes).or_else(|| zones(nodes))].into_iter().flatten()
+    let of_all = [plain_etcd(nodes), unused_zone(machines, nodes).or_else(|| zones(nodes))];
+    of_all.into_iter().flatten().chain(nodes.iter().flat_map(Config::certificate_warnings))
 }
 
 fn unused_zone(machines: &[Machine], nodes: &[Config]) -> Option<String> {

@@ -1,11 +1,11 @@
-//! What `--tls` makes, when a node or the operator's folder moves.
+//! What `--tls` makes, when a node or the operator's folder moves, and which renewals are taken up.
 
 use std::fs;
 use std::path::Path;
 
 use cairn::{AdminClient, READY_PATH};
 
-use crate::harness::{Cluster, EtcdCluster, cairn, eventually, succeeded};
+use crate::harness::{Cluster, EtcdCluster, Signal, cairn, eventually, succeeded};
 
 fn replace_in(file: &Path, old: &str, new: &str) {
     fs::write(file, fs::read_to_string(file).unwrap().replace(old, new)).unwrap();
@@ -83,4 +83,63 @@ fn a_running_node_takes_up_a_new_certificate_and_keeps_the_old_one_until_that_is
     fs::write(folder.join("tls.key"), new.signing_key.serialize_pem()).unwrap();
     eventually("the new certificate", ask_with_new_trust);
     cluster.admin_text(0, READY_PATH).unwrap_err();
+}
+
+/// Writes a certificate for `host` to `file`, and its key beside it. It is valid between two new years.
+fn issue(file: &Path, host: &str, years: [i32; 2]) {
+    let mut params = rcgen::CertificateParams::new([host.to_owned()]).unwrap();
+    [params.not_before, params.not_after] = years.map(|year| rcgen::date_time_ymd(year, 1, 1));
+    let key = rcgen::KeyPair::generate().unwrap();
+    fs::write(file, params.self_signed(&key).unwrap().pem()).unwrap();
+    fs::write(file.with_extension("key"), key.serialize_pem()).unwrap();
+}
+
+fn wait_for_warning(cluster: &Cluster, words: &str) {
+    cluster.wait_for_status(words, |it| it.warnings.iter().any(|it| it.contains(words)));
+}
+
+#[test]
+fn a_running_node_keeps_a_valid_certificate_rather_than_one_that_clients_would_refuse() {
+    let cluster = Cluster::dev(&["--tls"]);
+    for (host, years, flaw) in [
+        ("127.0.0.12", [2000, 2001], "expired at 2001-01-01T00:00:00Z"),
+        ("127.0.0.12", [3000, 3001], "is not valid before 3000-01-01T00:00:00Z"),
+        ("127.0.0.13", [2000, 3000], "is not for 127.0.0.12"),
+    ] {
+        issue(&cluster.folder().join("n2/tls.pem"), host, years);
+        wait_for_warning(&cluster, flaw);
+        cluster.wait_until_ready(1);
+        let checked = cairn().arg("check-config").arg(cluster.config_path(1)).output().unwrap();
+        assert!(String::from_utf8(checked.stderr).unwrap().contains(flaw));
+    }
+}
+
+#[test]
+fn a_node_that_starts_with_an_expired_certificate_serves_its_peers_and_is_warned_of() {
+    let mut cluster = Cluster::dev(&["--tls"]);
+    let in_year_3000_s = 32_503_680_000;
+    assert!(cluster.metric(1, "cairn_certificate_expiry_timestamp_seconds") > in_year_3000_s);
+    let file = cluster.folder().join("n2/tls.pem");
+    cluster.end(1, Signal::TERM);
+    issue(&file, "127.0.0.12", [2000, 2001]);
+    cluster.spawn(1, &[]);
+    wait_for_warning(&cluster, "node n2: its certificate expired");
+    issue(&file, "127.0.0.12", [2000, 3000]);
+    cluster.wait_for_status("no warning", |it| it.warnings.is_empty() && it.troubles.is_empty());
+}
+
+#[test]
+fn setup_bundles_no_certificate_that_has_expired() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up_with(&etcd, 3, &["--tls"]);
+    let [source, bundled] =
+        ["nodes", "machines/n2"].map(|it| cluster.folder().join(it).join("n2.tls.pem"));
+    let before = fs::read(&bundled).unwrap();
+    issue(&source, "127.0.0.12", [2000, 2001]);
+    let refusal = succeeded(cluster.setup_command(&etcd, &[]).output().unwrap()).unwrap_err();
+    assert!(refusal.contains("n2.tls.pem expired at 2001"), "{refusal}");
+    assert_eq!(fs::read(&bundled).unwrap(), before);
+
+    issue(&source, "n3.example", [2000, 3000]);
+    assert!(cluster.run_setup(&etcd, &[]).contains("n2.tls.pem is not for 127.0.0.12"));
 }
