@@ -124,7 +124,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             config
         };
         ensure!(
-            config.listen.advertised().ip() == machine.ip,
+            config.listen.advertised().ip().to_canonical() == machine.ip,
             "{} is for another machine; add new hosts at the end of the list, or name them",
             file.display()
         );
@@ -329,7 +329,7 @@ fn parse_hosts(text: &str, default_port: u16) -> Result<Vec<Machine>> {
             .ok()
             .and_then(Iterator::min)
             .with_context(|| format!("line {number}: {host} has no address"))?;
-        let (ip, port) = (address.ip(), address.port());
+        let (ip, port) = (address.ip().to_canonical(), address.port());
         let name = name.map_or_else(|| format!("n{}", machines.len() + 1), str::to_owned);
         ensure!(names.insert(name.clone()), "line {number}: another node is called {name}");
         let last =
@@ -384,6 +384,8 @@ mod tests {
         let complaint = |hosts| parse_hosts(hosts, 9000).unwrap_err().to_string();
         assert!(complaint("10.0.0.1\n10.0.0.1:9002").starts_with("line 2: another node uses"));
         assert!(complaint("10.0.0.1\n10.0.0.2 z n1").starts_with("line 2: another node is called"));
+        assert!(complaint("10.0.0.1\n::ffff:10.0.0.1").starts_with("line 2: another node uses"));
+        assert!(complaint("10.0.0.1\n10.0.0.2\n::ffff:127.0.0.1").contains("cannot reach n3"));
         assert!(complaint("10.0.0.1\n10.0.0.2").contains("at least 3"));
         for host in ["10.0.0.011", "10.0.0.011:9000", "10.1", "0xa.0.0.1"] {
             assert!(complaint(host).contains("no leading zeros"), "{host}");
