@@ -15,7 +15,7 @@ use imbl::{OrdMap, Vector};
 use crate::branches::Branches;
 use crate::{
     Branch, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
-    Timeline, Trouble,
+    Timeline,
 };
 
 impl Branches {
@@ -146,11 +146,12 @@ impl Map {
     }
 
     /// One for each diverged disk whose doubt has yet to be accepted.
-    pub(crate) fn divergence_troubles(&self) -> impl Iterator<Item = Trouble> {
+    /// Each disk that has diverged, with its partitions whose survivors have not been accepted since.
+    pub(crate) fn open_divergences(&self) -> impl Iterator<Item = (DiskId, Vec<PartitionId>)> {
         self.branches.diverged.iter().filter_map(|(&(disk, _), (at, partitions))| {
             let is_open = |id: &_| self.acceptances.last.get(id).is_none_or(|it| it.at < *at);
-            let partitions = partitions.iter().filter(is_open).count();
-            (partitions > 0).then_some(Trouble::Diverged { disk, partitions })
+            let open = Vec::from_iter(partitions.iter().filter(is_open));
+            (!open.is_empty()).then_some((disk, open))
         })
     }
 }

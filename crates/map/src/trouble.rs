@@ -1,5 +1,7 @@
 //! Why a cluster is not whole.
 
+use std::collections::BTreeSet;
+
 use crate::{Disk, DiskId, Loss, Map, PartitionId, Presence};
 
 /// One reason why some partition does not have three synced replicas.
@@ -16,7 +18,7 @@ pub enum Trouble {
     Unheard { node: String },
     #[error("{disk} is lost ({loss}); {partitions} partitions are to be rebuilt")]
     Lost { disk: DiskId, loss: Loss, partitions: usize },
-    #[error("{disk} was away too long; {partitions} partitions are to be rebuilt")]
+    #[error("{disk} has failed or was away too long; {partitions} partitions are to be rebuilt")]
     GivenUp { disk: DiskId, partitions: usize },
     #[error("{disk} does not answer; check its node")]
     Silent { disk: DiskId },
@@ -40,6 +42,12 @@ pub enum Trouble {
     )]
     Doubted { partitions: usize },
     #[error(
+        "{partitions} partitions may have been written in two histories, as after a restore; older \
+         keys there give errors until an operator accepts the survivors; follow \"A disk has \
+         diverged\" in docs/runbooks.md before you run `cairn admin accept-survivors`"
+    )]
+    Forked { partitions: usize },
+    #[error(
         "{disk} has diverged: it may have writes of another history in {partitions} partitions, which are \
          in doubt; save them with `cairn check-disk --export` before you accept the survivors"
     )]
@@ -54,9 +62,15 @@ impl Map {
             troubles.push(Trouble::Unplaced);
         }
         troubles.extend(self.unheard().map(|node| Trouble::Unheard { node: node.into() }));
-        troubles.extend(self.divergence_troubles());
-        if !self.doubted.is_empty() {
-            troubles.push(Trouble::Doubted { partitions: self.doubted.len() });
+        troubles.extend(
+            self.open_divergences()
+                .map(|(disk, open)| Trouble::Diverged { disk, partitions: open.len() }),
+        );
+        let diverged = BTreeSet::from_iter(self.open_divergences().flat_map(|(_, open)| open));
+        let forked = self.doubted().filter(|id| diverged.contains(id)).count();
+        troubles.extend((forked > 0).then_some(Trouble::Forked { partitions: forked }));
+        if self.doubted.len() > forked {
+            troubles.push(Trouble::Doubted { partitions: self.doubted.len() - forked });
         }
         for entry in self.disks().filter(|disk| !disk.partitions.is_empty()) {
             let (disk, partitions) = (entry.id, entry.partitions.len());

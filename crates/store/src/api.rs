@@ -231,7 +231,7 @@ pub enum Error {
     Unknown,
     /// A write or a flush failed, or reads did all over the disk. Writes that were in flight may or
     /// may not have happened.
-    #[error("the disk has failed ({0}); replace it")]
+    #[error("the disk has failed ({0}); {advice}", advice = .0.advice())]
     Failed(IoError),
     /// The store was closed, or the upload or reader was.
     #[error("the store is closed")]
@@ -269,7 +269,7 @@ pub enum OpenError {
     #[error("{0}")]
     Geometry(String),
     /// The device failed.
-    #[error("the disk has failed ({0}); replace it")]
+    #[error("the disk has failed ({0}); {advice}", advice = .0.advice())]
     Io(IoError),
 }
 

@@ -16,6 +16,7 @@ mod firewall;
 mod flash;
 mod histories;
 mod isolation;
+mod no_room;
 mod outages;
 mod restored;
 mod revocation;

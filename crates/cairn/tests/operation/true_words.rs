@@ -164,3 +164,20 @@ fn an_object_that_is_damaged_on_every_disk_is_counted_until_it_is_put_again() {
     eventually("a put", || s3.put("rotten", b"fresh"));
     wait_for_metric(&cluster, 0, "cairn_damaged_objects", |count| count == 0);
 }
+
+#[test]
+fn status_says_why_a_survivor_with_a_damaged_record_serves_no_old_key() {
+    let mut cluster = Cluster::dev(&["--disks", "1"]);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    s3.put("old", b"photo").unwrap();
+    let status = cluster.wait_for_status("three copies", |it| it.troubles.is_empty());
+    let record = format!("settled.{}", status.nodes[0].disks[0].id.unwrap());
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    let path = cluster.folder().join("n1").join(&record);
+    assert!(path.exists());
+    fs::write(path, "torn").unwrap();
+    cluster.spawn(0, &[]);
+    cluster.wait_for_complaint(0, WHOLE_PATH, &record);
+    s3.get("old").unwrap_err();
+}

@@ -57,6 +57,8 @@ fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
     let advice = status.troubles.iter().find(is_advice).unwrap();
     println!("{}", status.troubles.join("\n"));
     assert!(s3.get("key").is_err());
+    let says = |words| status.troubles.iter().any(|it| it.contains(words));
+    assert!(says("written in two histories") && !says("two disks lost their writes"));
 
     // The commands are taken from the advice.
     let commands = Vec::from_iter(advice.split('`').skip(1).step_by(2));

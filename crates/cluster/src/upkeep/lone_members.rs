@@ -2,19 +2,39 @@
 
 use std::collections::BTreeSet;
 
-use cairn_map::{DiskId, Map, Presence};
+use cairn_map::{DiskId, Map, PartitionId, Presence};
 
 use super::Host;
+use super::disk::ServingDisk;
+
+/// The member of partition `id` that is up, if just one is.
+fn lone_member(map: &Map, id: PartitionId) -> Option<DiskId> {
+    let is_up = |&disk: &DiskId| map.seated(disk).presence == Presence::Up;
+    let mut up = map.partition(id)?.seats.into_iter().filter(is_up);
+    up.next().filter(|_| up.next().is_none())
+}
+
+impl ServingDisk {
+    /// Why it does not serve even old keys alone. The map cannot tell.
+    pub(super) fn lone_member_problem(&self, map: &Map) -> Option<String> {
+        let (disk, unsettled) = (self.id(), self.widely_unsettled().into_iter());
+        let count = unsettled.filter(|&id| lone_member(map, id) == Some(disk)).count();
+        (count > 0).then(|| {
+            format!(
+                "{disk} is alone in {count} partitions where it cannot tell which of its writes were \
+                 acknowledged, as when `settled.{}` in `state_dir` is missing, old or damaged, so reads \
+                 of older keys fail too; bring a peer back, or read with `x-cairn-read: possibly-stale`",
+                disk.0
+            )
+        })
+    }
+}
 
 impl Host {
     /// How many they are, and what they still serve.
     pub(super) fn lone_member_trouble(&self, map: &Map) -> Option<String> {
-        let is_up = |&disk: &DiskId| map.seated(disk).presence == Presence::Up;
-        let away = map.disks().filter(|disk| !is_up(&disk.id));
-        let may_answer = |id| {
-            let mut up = map.partition(id)?.seats.into_iter().filter(is_up);
-            up.next().filter(|_| up.next().is_none()).map(|disk| map.may_answer_alone(id, disk))
-        };
+        let away = map.disks().filter(|disk| disk.presence != Presence::Up);
+        let may_answer = |id| lone_member(map, id).map(|disk| map.may_answer_alone(id, disk));
         let affected = BTreeSet::from_iter(away.flat_map(|disk| disk.partitions.iter()));
         let lone = Vec::from_iter(affected.into_iter().filter_map(may_answer));
         let reads = match lone.iter().filter(|&&may_answer| !may_answer).count() {
@@ -24,7 +44,7 @@ impl Host {
                  not restored from a backup, `cairn admin trust-registry` lets reads go on"
                     .into()
             }
-            0 => "keys can be read, but for those that were written last".into(),
+            0 => "keys can be read, but for those that it has not settled, such as the last that were written".into(),
             marked => format!("in {marked} that disk may have missed writes, so reads fail too"),
         };
         (!lone.is_empty()).then(|| {

@@ -325,6 +325,14 @@ impl SettledRecord {
 }
 
 impl ServingDisk {
+    /// The partitions in which it does not know of whole slices that they are committed.
+    pub(in crate::upkeep) fn widely_unsettled(&self) -> Vec<PartitionId> {
+        let Some(table) = self.digests.if_ready() else { return Vec::new() };
+        table.unsettled(|it| {
+            it.partitions().iter().filter(|(_, it)| !it.slices.is_empty()).map(|it| *it.0).collect()
+        })
+    }
+
     /// Done when every write that it has accepted is durable, and may be shown.
     async fn finish_writes(&self) -> Result<(), Refusal> {
         self.replica.store.flush().await?;
