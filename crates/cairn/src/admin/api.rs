@@ -71,6 +71,17 @@ impl fmt::Display for Nodes {
     }
 }
 
+/// What stops together with some nodes.
+#[derive(Debug, Clone, Copy, clap::Args, Deserialize)]
+pub struct StopScope {
+    // Off by default, as a reboot takes a member of etcd with it. It lets a node restart beside a
+    // member that etcd cannot spare. See `journal/what-the-operator-is-told.md`.
+    /// Only Cairn stops, and any member of etcd on the same machine keeps running
+    #[arg(long)]
+    #[serde(default)]
+    pub etcd_stays: bool,
+}
+
 /// Whether some nodes can stop now with every key still served.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct StopVerdict {

@@ -1,15 +1,15 @@
 //! Planned work on a node or a zone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, bail, ensure};
 use axum::http::StatusCode;
 use cairn_cluster::{Host, Operation};
-use cairn_map::{Map, NodeId};
+use cairn_map::{DiskId, Level, Map, NodeId};
 use futures::{StreamExt, stream};
 
-use super::api::{Nodes, StopVerdict};
+use super::api::{Nodes, StopScope, StopVerdict};
 use super::commands::node;
 use super::status::NODES_AT_ONCE;
 use super::{Answer, unavailable};
@@ -40,7 +40,7 @@ pub async fn end(host: &Host, nodes: &Nodes) -> Result<String> {
     Ok(format!("Ended any maintenance of {nodes}."))
 }
 
-pub async fn judge_stop(daemon: &Daemon, nodes: &Nodes) -> Answer<StopVerdict> {
+pub async fn judge_stop(daemon: &Daemon, nodes: &Nodes, scope: StopScope) -> Answer<StopVerdict> {
     let host = daemon.host().map_err(unavailable)?;
     let map = host.node().map();
     let ids = resolve(&map, nodes).map_err(|why| (StatusCode::BAD_REQUEST, format!("{why}\n")))?;
@@ -49,10 +49,41 @@ pub async fn judge_stop(daemon: &Daemon, nodes: &Nodes) -> Answer<StopVerdict> {
     };
     let asked = stream::iter(Vec::from_iter(map.nodes().cloned())).map(ask);
     let stopping = asked.buffer_unordered(NODES_AT_ONCE).flat_map(stream::iter).collect().await;
-    let risks = host.risks_of_stopping(&ids, &stopping).await.unwrap_or_else(|error| {
-        vec![format!("writes need the registry while a node is away: {error}")]
-    });
+    let to_registry =
+        async { if scope.etcd_stays { Ok(None) } else { host.risk_to_the_registry(&ids).await } };
+    let risks = match tokio::try_join!(host.risks_of_stopping(&ids, &stopping), to_registry) {
+        Ok((risks, None)) if risks.is_empty() && map.active_level() >= Level::THIRD => {
+            host.risks_from_faults(&ids, &exercise_partners(daemon, &map, &ids).await)
+        }
+        Ok((risks, to_registry)) => to_registry.into_iter().chain(risks).collect(),
+        Err(error) => vec![format!("writes need the registry while a node is away: {error}")],
+    };
     Ok(StopVerdict { safe: risks.is_empty(), risks })
+}
+
+/// Has the nodes that share a partition with `nodes` try their disks. Gives those that fail.
+async fn exercise_partners(
+    daemon: &Daemon,
+    map: &Map,
+    nodes: &BTreeSet<NodeId>,
+) -> BTreeMap<DiskId, String> {
+    let needed = map.stop_blockers(nodes, |_| false).into_iter();
+    let partners = &BTreeSet::from_iter(needed.map(|(disk, _)| map.seated(disk).node)) - nodes;
+    let exercise = |node: cairn_map::Node| async move {
+        let faults: Result<Vec<_>> = daemon.send(&node, AdminCall::ExerciseDisks).await;
+        faults.unwrap_or_else(|why| {
+            map.disks_of(node.id)
+                .map(|it| (it.id, format!("could not be tried: {why:#}")))
+                .collect()
+        })
+    };
+    let partners = Vec::from_iter(partners.into_iter().filter_map(|id| map.node(id).cloned()));
+    stream::iter(partners)
+        .map(exercise)
+        .buffer_unordered(NODES_AT_ONCE)
+        .flat_map(stream::iter)
+        .collect()
+        .await
 }
 
 /// When the maintenance of `node` ends, as in RFC 3339.

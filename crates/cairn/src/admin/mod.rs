@@ -151,8 +151,9 @@ async fn locate(State(daemon): Shared, Query(name): Query<VersionName>) -> Answe
 async fn safe_to_stop(
     State(daemon): Shared,
     Query(nodes): Query<Nodes>,
+    Query(scope): Query<api::StopScope>,
 ) -> Answer<Json<StopVerdict>> {
-    maintenance::judge_stop(&daemon, &nodes).await.map(Json)
+    maintenance::judge_stop(&daemon, &nodes, scope).await.map(Json)
 }
 
 /// A field that is left out means the widest thing, such as every disk, so a misnamed one is refused.

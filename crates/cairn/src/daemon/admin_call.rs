@@ -19,6 +19,9 @@ use serde_json::{Value, to_value};
 use super::Daemon;
 use crate::offline::current_version;
 
+/// A disk that takes longer for a small write would fail clients' writes too.
+const TRIAL_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// Unless it says otherwise, an admin call is answered with the state of the node's disks afterwards.
 #[derive(Serialize, Deserialize)]
 pub enum AdminCall {
@@ -49,6 +52,8 @@ pub enum AdminCall {
     /// Answered with the version that is current on this disk, given the null version's key. It needs
     /// the third feature level.
     CurrentVersion(DiskId, Key),
+    /// Answered with the disks that fail a trial, and how. It needs the third feature level.
+    ExerciseDisks,
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -73,6 +78,7 @@ impl AdminCall {
             Self::AdminUrl | Self::CurrentVersion(..) => 3,
             Self::IsFinishing => 1,
             Self::Identify | Self::IsStopping => 3,
+            Self::ExerciseDisks => TRIAL_TIMEOUT.as_secs() + 2,
             Self::OpenMissingDisks => 30,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
@@ -122,6 +128,9 @@ impl Daemon {
         match admin_call {
             AdminCall::Disks => {}
             AdminCall::OpenMissingDisks => self.open_missing_disks().await,
+            AdminCall::ExerciseDisks => {
+                return Ok(to_value(self.host()?.exercise_disks(TRIAL_TIMEOUT).await)?);
+            }
             AdminCall::Identify => return Ok(to_value(self.instance)?),
             AdminCall::AdminUrl => {
                 let listen = &self.config.listen;

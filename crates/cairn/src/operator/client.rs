@@ -14,8 +14,8 @@ use ureq::{Agent, Body, SendBody};
 
 use crate::admin::api::{
     COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes,
-    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VERIFY_PATH,
-    VersionName,
+    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopScope, StopVerdict, USAGE_PATH, UsageReport,
+    VERIFY_PATH, VersionName,
 };
 use crate::admin::put_back::{self, Holdings, Request};
 use crate::daemon::Verification;
@@ -85,8 +85,13 @@ impl AdminClient {
         self.parse(request.header("authorization", &self.authorization).call())
     }
 
-    pub(crate) fn judge_stop(&self, Nodes { node, zone }: &Nodes) -> Result<StopVerdict> {
+    pub(crate) fn judge_stop(
+        &self,
+        Nodes { node, zone }: &Nodes,
+        scope: StopScope,
+    ) -> Result<StopVerdict> {
         let request = self.agent(QUESTION_TIMEOUT)?.get(format!("{}{SAFE_TO_STOP_PATH}", self.url));
+        let request = request.query("etcd_stays", scope.etcd_stays.to_string());
         let names = [("node", node), ("zone", zone)].into_iter();
         let request = request.query_pairs(names.filter_map(|(key, it)| Some((key, it.as_ref()?))));
         self.parse(request.header("authorization", &self.authorization).call())

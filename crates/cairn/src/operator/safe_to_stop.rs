@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 
 use super::{AdminArgs, AdminClient, POLL_EVERY};
-use crate::admin::api::Nodes;
+use crate::admin::api::{Nodes, StopScope};
 
 /// An error gives 1, and a wrong command line 2.
 const UNSAFE: u8 = 3;
@@ -17,6 +17,8 @@ const SHOWN_RISKS: usize = 10;
 pub struct SafeToStopArgs {
     #[command(flatten)]
     nodes: Nodes,
+    #[command(flatten)]
+    scope: StopScope,
     /// If it is not safe, keep asking for up to this long, such as 30m
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = cairn_units::duration)]
     wait: Duration,
@@ -24,11 +26,11 @@ pub struct SafeToStopArgs {
 
 impl SafeToStopArgs {
     pub fn run(&self, args: &AdminArgs, client: &AdminClient) -> Result<ExitCode> {
-        let (Self { nodes, wait }, began) = (self, Instant::now());
-        let mut verdict = client.judge_stop(nodes)?;
+        let (Self { nodes, scope, wait }, began) = (self, Instant::now());
+        let mut verdict = client.judge_stop(nodes, *scope)?;
         while !verdict.safe && began.elapsed() < *wait {
             std::thread::sleep(POLL_EVERY);
-            verdict = client.judge_stop(nodes)?;
+            verdict = client.judge_stop(nodes, *scope)?;
         }
         if verdict.safe {
             args.show(&verdict, format!("It is safe to stop {nodes}."))?;

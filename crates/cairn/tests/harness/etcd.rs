@@ -20,6 +20,8 @@ pub struct EtcdCluster {
     folder: TempDir,
     ports: Ports,
     tls: bool,
+    /// Where each member is reached by the others.
+    peer_hosts: [&'static str; MEMBERS],
     flags: &'static [&'static str],
 }
 
@@ -30,19 +32,30 @@ impl EtcdCluster {
 
     /// Gives each member these `flags` too.
     pub fn start_with(flags: &'static [&'static str]) -> Self {
-        Self::new(false, flags)
+        Self::new(false, [HOST; MEMBERS], flags)
+    }
+
+    /// Each member has the address of one of the first nodes too.
+    pub fn start_beside_the_nodes() -> Self {
+        Self::new(false, ["127.0.0.11", "127.0.0.12", "127.0.0.13"], &[])
     }
 
     /// It demands a certificate of its clients too. See [`file`](Self::file).
     pub fn start_with_tls() -> Self {
-        Self::new(true, &[])
+        Self::new(true, [HOST; MEMBERS], &[])
     }
 
-    fn new(tls: bool, flags: &'static [&'static str]) -> Self {
+    fn new(tls: bool, peer_hosts: [&'static str; MEMBERS], flags: &'static [&'static str]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         issue_certificates(folder.path());
-        let mut etcd =
-            Self { members: Default::default(), folder, ports: Ports::claim(), tls, flags };
+        let mut etcd = Self {
+            members: Default::default(),
+            folder,
+            ports: Ports::claim(),
+            tls,
+            peer_hosts,
+            flags,
+        };
         etcd.start_all();
         etcd
     }
@@ -123,7 +136,7 @@ impl EtcdCluster {
     }
 
     fn peer_url(&self, member: usize) -> String {
-        format!("http://{HOST}:{}", self.ports.first + 10 + member as u16)
+        format!("http://{}:{}", self.peer_hosts[member], self.ports.first + 10 + member as u16)
     }
 
     fn identity(&self, member: usize) -> [String; 4] {

@@ -90,8 +90,7 @@ fn no_node_is_safe_to_stop_while_the_registry_takes_no_reports() {
 }
 
 #[test]
-#[should_panic(expected = "a drive that takes no write counts as a copy")]
-fn known_issue_an_idle_drive_that_fails_only_writes_counts_as_a_copy() {
+fn an_idle_drive_that_fails_only_writes_lets_no_other_node_stop() {
     // A late write of the store's own may find the fault by chance.
     for _ in 0..5 {
         let cluster = Cluster::dev(&["--disks", "1", "--faults"]);
@@ -180,4 +179,35 @@ fn status_says_why_a_survivor_with_a_damaged_record_serves_no_old_key() {
     cluster.spawn(0, &[]);
     cluster.wait_for_complaint(0, WHOLE_PATH, &record);
     s3.get("old").unwrap_err();
+}
+
+#[test]
+fn an_idle_drive_that_reads_as_zeros_lets_no_other_node_stop() {
+    let cluster = Cluster::dev(&["--disks", "1", "--disk-size", "64MiB"]);
+    cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
+    wait_until_idle(&cluster, 2);
+    let disk = fs::File::options().write(true).open(&cluster.manifest.nodes[2].disks[0]).unwrap();
+    disk.write_all_at(&vec![0; 64 << 20], 0).unwrap();
+    disk.sync_data().unwrap();
+    cluster.admin(&["safe-to-stop", "n2"]).unwrap_err();
+}
+
+#[test]
+fn a_machine_that_etcd_cannot_spare_is_not_safe_to_stop() {
+    let mut etcd = EtcdCluster::start_beside_the_nodes();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
+    etcd.kill(2);
+    cluster.admin(&["safe-to-stop", "n3", "--wait", "2m"]).unwrap();
+    let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[0]);
+    eventually("the reason", || {
+        let verdict =
+            client.text_with_token("/v1/safe-to-stop?node=n2").map_err(|it| it.to_string())?;
+        assert!(verdict.contains(r#""safe":false"#), "{verdict}");
+        verdict
+            .contains("member m1 runs there too, and only 1 of its 3")
+            .then_some(())
+            .ok_or(verdict)
+    });
+    cluster.admin(&["safe-to-stop", "n2", "--etcd-stays", "--wait", "2m"]).unwrap();
 }

@@ -61,6 +61,33 @@ impl Host {
         self.report()
     }
 
+    /// Has each disk that holds data write, flush and read. Gives what went wrong.
+    ///
+    /// A probe that only reads misses a drive that takes no writes. This costs too much for anybody
+    /// to ask for, so it is done only before another node is let go.
+    pub async fn exercise_disks(&self, limit: Duration) -> Vec<(DiskId, String)> {
+        let (serving, map) = (self.serving.lock().clone(), &self.node.map());
+        let holds_data = |id| map.disk(id).is_some_and(|it| !it.partitions.is_empty());
+        let trials =
+            serving.into_iter().filter(|it| holds_data(it.0)).map(|(id, disk)| async move {
+                let trial = async {
+                    if !disk.watchdog.shows_a_superblock().await {
+                        return Some("cannot read its superblocks".into());
+                    }
+                    disk.raise_stamp(self)
+                        .await
+                        .err()
+                        .map(|why| format!("has failed a trial write: {why}"))
+                };
+                let outcome = self.node.env.runtime.within(limit, trial).await;
+                let fault =
+                    outcome.unwrap_or(Some("has not finished a trial write in time".into()))?;
+                Some((id, fault))
+            });
+        let trials = join_all(trials);
+        trials.await.into_iter().flatten().collect()
+    }
+
     /// Why a disk that this node has open counts as no good copy.
     pub fn drive_fault(&self, disk: DiskId) -> Option<String> {
         self.serving.lock().get(&disk)?.drive_fault()

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_map::{Change, Map, NodeId, Presence, registry};
+use cairn_map::{Change, DiskId, Map, NodeId, Presence, registry};
 
 use super::Host;
 use super::fitness::{Fault, place};
@@ -64,11 +64,47 @@ impl Host {
                 }
                 false => {
                     let fault = fault(disk).unwrap_or("has yet to catch up".into());
-                    format!("{count} partitions would need {place}, which {fault}")
+                    need(&map, disk, count, &fault)
                 }
             });
         }
         Ok(risks)
+    }
+
+    /// The same, for disks that seemed fit and have since shown these `faults`.
+    pub fn risks_from_faults(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        faults: &BTreeMap<DiskId, String>,
+    ) -> Vec<String> {
+        let map = self.node.map();
+        let blockers = map.stop_blockers(nodes, |disk| !faults.contains_key(&disk)).into_iter();
+        blockers
+            .filter_map(|(disk, count)| Some(need(&map, disk, count, faults.get(&disk)?)))
+            .collect()
+    }
+
+    /// Why the registry would stop if the machines of `nodes` did. A machine is known by its address.
+    pub async fn risk_to_the_registry(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+    ) -> Result<Option<String>, registry::Error> {
+        let (voters, map) = (self.node.env.registry.voters().await?, self.node.map());
+        let machine = |&id| map.node(id)?.address.parse::<std::net::SocketAddr>().ok();
+        let machines =
+            Vec::from_iter(nodes.iter().filter_map(machine).map(|it| it.ip().to_canonical()));
+        let (stopping, staying): (Vec<_>, Vec<_>) =
+            voters.iter().partition(|voter| voter.addresses.iter().any(|it| machines.contains(it)));
+        let left = staying.iter().filter(|it| it.answers).count();
+        let names = Vec::from_iter(stopping.iter().map(|it| it.name.as_str())).join(" and ");
+        Ok((!stopping.is_empty() && left <= voters.len() / 2).then(|| {
+            format!(
+                "etcd's member {names} runs there too, and only {left} of its {} members would be left that \
+                 answer at `registry.etcd`, so writes would fail; bring the others back first, or give \
+                 --etcd-stays if the machine and etcd keep running",
+                voters.len()
+            )
+        }))
     }
 
     /// Ends each maintenance whose time is up by most clocks.
@@ -88,6 +124,10 @@ impl Host {
         let expired = map.maintenance().filter(|&(_, until_ms)| until_ms < now_ms);
         expired.map(|(node, until_ms)| Change::EndMaintenance { node, until_ms }).collect()
     }
+}
+
+fn need(map: &Map, disk: DiskId, count: usize, fault: &str) -> String {
+    format!("{count} partitions would need {}, which {fault}", place(map, disk))
 }
 
 /// Asks for each node in maintenance that a rebuild waits for. A rebuild needs two members, so to

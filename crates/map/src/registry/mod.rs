@@ -12,8 +12,8 @@ mod etcd;
 mod state;
 
 pub use api::{
-    Entry, Error, Position, Registry, Reply, Report, Run, RunId, Snapshot, Tail, WATCH_TIMEOUT,
-    leap, skipped_by,
+    Entry, Error, Position, Registry, Reply, Report, Run, RunId, Snapshot, Tail, Voter,
+    WATCH_TIMEOUT, leap, skipped_by,
 };
 pub use call::{Answer, Call, Service};
 #[cfg(feature = "io")]

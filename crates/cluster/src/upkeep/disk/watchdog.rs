@@ -100,11 +100,23 @@ impl Watchdog {
         }
     }
 
+    /// Whether any superblock reads as more than zeros, which is all that some dead drives give.
+    pub async fn shows_a_superblock(&self) -> bool {
+        let read = |offset| self.reads_as(offset, |sector| sector.iter().any(|&byte| byte != 0));
+        join_all(cairn_store::superblock_offsets(self.size_bytes()).map(read))
+            .await
+            .contains(&Ok(true))
+    }
+
     fn can_read(&self, offset: u64) -> oneshot::Receiver<bool> {
+        self.reads_as(offset, |_| true)
+    }
+
+    fn reads_as(&self, offset: u64, wanted: fn(&[u8]) -> bool) -> oneshot::Receiver<bool> {
         let (tell, outcome) = oneshot::channel();
         let tell = Mutex::new(Some(tell));
         let sink: Sink = Arc::new(move |completion| {
-            tell.lock().take().map(|tell| tell.send(completion.result.is_ok()));
+            tell.lock().take().map(|tell| tell.send(completion.result.is_ok_and(|it| wanted(&it))));
         });
         let command = Command::Read { offset, len: SECTOR_BYTES };
         let (priority, activity) = (Priority::Foreground, Activity::Scrub);
