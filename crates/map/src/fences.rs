@@ -37,6 +37,12 @@ impl Map {
         bucket.settings.all().map(fenced_by).max().unwrap_or_default()
     }
 
+    /// The same, for all that has been taken from any access key.
+    pub fn all_rights_fenced_by(&self) -> Epoch {
+        let is_any_lost = !self.revocations.is_empty() || !self.withdrawals.is_empty();
+        if is_any_lost && self.fences_rights() { self.fenced_at } else { Epoch(0) }
+    }
+
     /// The same, for all that has been taken from the access key with this `id`.
     pub fn rights_fenced_by(&self, id: &str) -> Epoch {
         let is_its = |privilege: &Privilege| match privilege {

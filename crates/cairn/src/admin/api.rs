@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub const STATUS_PATH: &str = "/v1/status";
 pub const JOBS_PATH: &str = "/v1/jobs";
 pub const USAGE_PATH: &str = "/v1/usage";
+pub const KEYS_PATH: &str = "/v1/keys";
 pub const LOCATE_PATH: &str = "/v1/locate";
 pub const VERIFY_PATH: &str = "/v1/verify";
 pub const SAFE_TO_STOP_PATH: &str = "/v1/safe-to-stop";
@@ -342,7 +343,7 @@ pub struct Status {
     /// The public buckets that not everybody may list.
     #[serde(default)]
     pub unlisted_buckets: Vec<String>,
-    /// Without their secrets.
+    /// Without their secrets, and by this node's map. `/v1/keys` has those that are in force.
     pub keys: Vec<KeyStatus>,
 }
 

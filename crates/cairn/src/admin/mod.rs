@@ -67,6 +67,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .route(STATUS_PATH, get(status))
         .route(JOBS_PATH, get(jobs))
         .route(USAGE_PATH, get(usage))
+        .route(api::KEYS_PATH, get(keys))
         .route(COMMANDS_PATH, post(command))
         .route(LOCATE_PATH, get(locate))
         .route(SAFE_TO_STOP_PATH, get(safe_to_stop))
@@ -138,6 +139,14 @@ async fn status(State(daemon): Shared) -> Answer<Json<Status>> {
 
 async fn jobs(State(daemon): Shared) -> Answer<Json<Vec<NodeJobs>>> {
     status::jobs(&daemon).await.map(Json).map_err(unavailable)
+}
+
+async fn keys(State(daemon): Shared) -> Answer<Json<Vec<api::KeyStatus>>> {
+    let map = daemon.host().map_err(unavailable)?.coordinator().rights_in_force().await;
+    let why = "too few nodes answer to tell which keys work, and one that was revoked still may; \
+               bring them back. `cairn admin status --json` has the keys that one node knows of\n";
+    map.map(|map| Json(access::key_statuses(&map)))
+        .or(Err((StatusCode::SERVICE_UNAVAILABLE, why.into())))
 }
 
 async fn usage(State(daemon): Shared) -> Answer<Json<UsageReport>> {

@@ -13,8 +13,8 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, SendBody};
 
 use crate::admin::api::{
-    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes,
-    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopScope, StopVerdict, USAGE_PATH, UsageReport,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, KEYS_PATH, KeyStatus, LOCATE_PATH, Location, NodeJobs,
+    Nodes, SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopScope, StopVerdict, USAGE_PATH, UsageReport,
     VERIFY_PATH, VersionName,
 };
 use crate::admin::put_back::{self, Holdings, Request};
@@ -62,6 +62,10 @@ impl AdminClient {
 
     pub(crate) fn jobs(&self) -> Result<Vec<NodeJobs>> {
         self.get(JOBS_PATH)
+    }
+
+    pub(crate) fn keys(&self) -> Result<Vec<KeyStatus>> {
+        self.get(KEYS_PATH)
     }
 
     pub(crate) fn usage(&self) -> Result<UsageReport> {

@@ -119,7 +119,14 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
             let location = client.locate(name)?;
             args.show(&location, tables::location(&location))
         }
-        Action::Keys => args.show(&status.keys, tables::keys(&status)),
+        Action::Keys => {
+            let keys = if status.level < cairn_map::Level::THIRD.0 {
+                status.keys
+            } else {
+                client.keys()?
+            };
+            args.show(&keys, tables::keys(&keys))
+        }
         Action::Wait { .. } => {
             let status = wait::until_whole(&client, status, &progress)?;
             args.show(&status, tables::headline(&status))

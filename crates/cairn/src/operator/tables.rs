@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use cairn_cluster::{JobState, JobStatus};
 
-use crate::admin::api::{DiskStatus, Done, Location, NodeJobs, NodeStatus, Status, UsageReport};
+use crate::admin::api::{
+    DiskStatus, Done, KeyStatus, Location, NodeJobs, NodeStatus, Status, UsageReport,
+};
 
 pub fn headline(status: &Status) -> String {
     let mut text = match &status.troubles[..] {
@@ -197,8 +199,8 @@ pub fn buckets(status: &Status, usage: &UsageReport) -> String {
     text
 }
 
-pub fn keys(status: &Status) -> String {
-    let rows = status.keys.iter().map(|key| {
+pub fn keys(keys: &[KeyStatus]) -> String {
+    let rows = keys.iter().map(|key| {
         let rights = key.rights.iter().map(|(bucket, right)| match key.prefixes.get(bucket) {
             Some(prefixes) => format!("{right} {bucket} under {prefixes:?}"),
             None => format!("{right} {bucket}"),

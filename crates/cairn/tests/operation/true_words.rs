@@ -211,3 +211,16 @@ fn a_machine_that_etcd_cannot_spare_is_not_safe_to_stop() {
     });
     cluster.admin(&["safe-to-stop", "n2", "--etcd-stays", "--wait", "2m"]).unwrap();
 }
+
+#[test]
+fn no_list_of_keys_leaves_out_one_that_may_still_work() {
+    let cluster = Cluster::dev(&["--disks", "1"]);
+    let id = &cluster.manifest.access_key;
+    [1, 2].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    cluster.admin(&["revoke-key", id, "--yes"]).unwrap_err();
+    cluster.wait_for_status("the revocation to be in the map", |it| it.keys.is_empty());
+    let refusal = cluster.admin(&["keys"]).unwrap_err();
+    assert!(refusal.contains("one that was revoked still may"), "{refusal}");
+    [1, 2].into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    assert!(!eventually("the keys", || cluster.admin(&["keys"])).contains(id));
+}

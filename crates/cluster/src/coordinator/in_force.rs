@@ -79,6 +79,12 @@ impl Coordinator {
         self.change_rights(id, Change::RemoveAccessKey { id: id.into() }).await.map(drop)
     }
 
+    /// The latest map, once no node honours a key or a right that has been taken from it.
+    pub async fn rights_in_force(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
+        let map = self.current_map().await?;
+        self.enforce(map.all_rights_fenced_by()).await.map(|()| map)
+    }
+
     async fn change_rights(
         self: &Arc<Self>,
         id: &str,
