@@ -426,6 +426,9 @@ pub struct DiskStatus {
     pub problem: Option<String>,
     /// How many it holds, or is joining.
     pub partitions: usize,
+    /// In how many of those it has yet to catch up.
+    #[serde(default)]
+    pub to_catch_up: usize,
     /// What counts against its capacity, the index included; `None` unless it serves.
     pub used_bytes: Option<u64>,
     /// What it can hold; `None` unless it serves.

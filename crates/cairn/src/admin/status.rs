@@ -1,6 +1,6 @@
 //! The map and each node's own word, put together for an operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use cairn_cluster::{Diagnosis, ObjectInfo, Release, VersionId, can_forget, key};
@@ -115,6 +115,7 @@ async fn node_status(
         state: DiskState::Unused,
         problem: seen.problem,
         partitions: 0,
+        to_catch_up: 0,
         used_bytes: None,
         capacity_bytes: None,
         scrubbed_percent: None,
@@ -165,6 +166,7 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
         state,
         problem,
         partitions: disk.partitions.len(),
+        to_catch_up: BTreeSet::from_iter(disk.unsynced.iter().chain(disk.behind.iter())).len(),
         used_bytes,
         capacity_bytes,
         scrubbed_percent,

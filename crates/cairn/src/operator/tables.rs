@@ -68,7 +68,8 @@ pub fn status(status: &Status) -> String {
 pub fn nodes(status: &Status) -> String {
     let rows = status.nodes.iter().map(|node| {
         let sum = |bytes: fn(&DiskStatus) -> Option<u64>| {
-            ByteSize(node.disks.iter().filter_map(bytes).sum())
+            let sum = ByteSize(node.disks.iter().filter_map(bytes).sum());
+            if node.answers { sum.to_string() } else { "unknown".into() }
         };
         let serving = node.disks.iter().filter(|disk| disk.used_bytes.is_some()).count();
         let state = if node.answers { "up" } else { "silent" };
@@ -79,8 +80,8 @@ pub fn nodes(status: &Status) -> String {
             node.address.clone(),
             format!("{state}{maintenance}"),
             format!("{serving} of {}", node.disks.len()),
-            sum(|disk| disk.used_bytes).to_string(),
-            sum(|disk| disk.capacity_bytes).to_string(),
+            sum(|disk| disk.used_bytes),
+            sum(|disk| disk.capacity_bytes),
             release(node),
         ]
     });

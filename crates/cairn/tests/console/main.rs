@@ -53,6 +53,27 @@ fn a_delete_that_was_said_to_keep_versions_destroys_none() {
 }
 
 #[test]
+fn a_node_that_hangs_loses_no_secret_and_leaves_no_blank_page() {
+    operate(&["close_new_key_while_the_node_hangs", "sign_in_while_the_node_hangs"]);
+}
+
+#[test]
+fn the_browser_tells_names_apart_keeps_its_place_and_says_what_failed() {
+    operate(&["tell_names_apart", "delete_on_a_later_page", "upload_offline", "count_deleted_objects"]);
+}
+
+#[test]
+fn every_control_is_in_reach_of_a_keyboard_and_a_phone() {
+    operate(&["use_the_keyboard", "use_a_phone", "follow_a_drain"]);
+}
+
+#[test]
+fn a_dead_node_comes_before_its_disks_and_its_figures_are_unknown() {
+    let steps = ["lose_a_node_of_many_disks", "see_partial_figures", "see_disks_catch_up"];
+    run("operate.py", &Cluster::dev(&["--nodes", "4", "--disks", "6"]), &steps);
+}
+
+#[test]
 fn a_paused_node_and_two_dead_ones_each_show_as_what_they_are() {
     let cluster = operate(&["pause_the_node_of_the_page", "kill_one_node_and_then_another"]);
     let status = cluster.admin(&["status"]).unwrap();

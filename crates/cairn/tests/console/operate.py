@@ -264,6 +264,153 @@ def fill_the_disks(page):
     expect(page.locator("#verdict")).to_have_class("bad")
 
 
+def begin_a_new_key(page):
+    page.click("nav >> text=Keys")
+    page.click("#new-key")
+    page.fill("dialog input", "late")
+
+
+def close_new_key_while_the_node_hangs(page):
+    begin_a_new_key(page)
+    held = []
+    page.route("**/v1/commands?*", lambda route: held.append(route))
+    choose(page, "Create")
+    while not held:
+        page.wait_for_timeout(10)
+    page.keyboard.press("Escape")
+    expect(page.locator("dialog")).to_have_count(0)
+    held[0].continue_()
+    expect(page.get_by_label("Secret")).to_have_value(re.compile(r"^\w{40}$"))
+    choose(page, "Close")
+    page.unroute_all()
+    expect(page.locator("#keys")).to_contain_text("cairn admin revoke-key")
+
+
+def sign_in_while_the_node_hangs(page):
+    page.evaluate("sessionStorage.clear()")
+    page.reload()
+    page.fill("#token", manifest["admin_token"])
+    signal_node(0, signal.SIGSTOP)
+    page.click("#login button")
+    expect(page.get_by_text("This node does not answer")).to_be_visible()
+    expect(page.get_by_role("link", name="n2")).to_have_attribute("href", manifest["nodes"][1]["admin"])
+    signal_node(0, signal.SIGCONT)
+    expect(page.locator("main")).to_be_visible()
+
+
+def tell_names_apart(page):
+    labels = {"": "this folder's marker", " a b": "␣a b", "a  b": "a␣␣b", "a b": "a b", "a b ": "a b␣", "a\u00a0b": "a⟨U+00A0⟩b"}
+    for name in labels:
+        assert put(page, "open", f"f/{name}", b"x").ok
+    page.goto(f"{origin}/#buckets?bucket=open&prefix=f/")
+    expect(page.locator("#entries > div")).to_contain_text(list(labels.values()))
+    for label, question in [("a␣␣b", "Delete f/a␣␣b?"), ("marker", "Delete the marker of f/, and nothing in that folder?")]:
+        card(page, label).get_by_text("Delete").click()
+        expect(page.locator("dialog")).to_contain_text(question)
+        choose(page, "Cancel")
+        expect(page.locator("dialog")).to_have_count(0)
+
+
+def delete_on_a_later_page(page):
+    for nth in range(103):
+        assert put(page, "open", f"many/k{nth:03}", b"x").ok
+    page.goto(f"{origin}/#buckets?bucket=open&prefix=many/")
+    page.click("#more")
+    card(page, "k101").get_by_text("Delete").click()
+    choose(page, "Delete")
+    expect(page.locator("#entries > div")).to_have_count(102)
+    expect(page.locator("#notice")).to_have_text("Deleted many/k101.")
+    expect(card(page, "k102")).to_be_in_viewport()
+
+
+def upload_offline(page):
+    page.goto(f"{origin}/#buckets?bucket=open&prefix=empty/")
+    expect(page.locator("#entries")).to_contain_text("There is nothing here")
+    page.context.set_offline(True)
+    upload(page, letter=b"text")
+    expect(page.locator("#unlisted")).to_contain_text("no answer came")
+    expect(page.locator("#notice")).to_contain_text("letter failed")
+    page.context.set_offline(False)
+
+
+def count_deleted_objects(page):
+    assert put(page, "kept", "gone", b"old").ok
+    assert page.request.delete(f"{origin}/v1/object?bucket=kept&key=gone&keep_versions=true", headers=headers).ok
+    page.click("nav >> text=Buckets")
+    bucket = page.locator("#entries a", has_text="kept")
+    expect(bucket).to_contain_text("1 object, 3 B (with any old versions and parts)")
+    bucket.click()
+    expect(page.locator("#entries")).to_contain_text("brings its object back")
+
+
+def use_the_keyboard(page):
+    page.goto(f"{origin}/#buckets?bucket=open")
+    page.click("#search input")
+    page.keyboard.press("Tab")
+    expect(page.get_by_role("button", name="Upload")).to_be_focused()
+    with page.expect_file_chooser():
+        page.get_by_role("button", name="Upload").press("Enter")
+    page.click("nav >> text=Cluster")
+    drain = page.locator("summary", has_text="n4").get_by_role("button")
+    drain.focus()
+    for _ in range(2):
+        with page.expect_response("**/v1/status?*"):
+            pass
+    expect(drain).to_be_focused()
+
+
+def use_a_phone(page):
+    size = page.viewport_size
+    page.set_viewport_size({"width": 360, "height": 640})
+    page.goto(f"{origin}/#buckets?bucket=open&prefix=holidays/")
+    expect(page.locator("#crumbs")).to_contain_text("holidays")
+    assert page.locator("#crumbs").bounding_box()["height"] < 50
+    begin_a_new_key(page)
+    choose(page, "Create")
+    for control in [page.get_by_label("Secret"), page.get_by_role("button", name="Close")]:
+        expect(control).to_be_in_viewport(ratio=0.99)
+    choose(page, "Close")
+    page.set_viewport_size(size)
+
+
+def follow_a_drain(page):
+    page.click("nav >> text=Cluster")
+    node = page.locator("#nodes details", has_text="n4")
+    node.locator("summary button").click()
+    choose(page, "Drain")
+    expect(node.locator("summary")).to_contain_text(re.compile(" drain(ing|ed)"))
+    expect(node.locator(".disks").get_by_text("drained")).to_be_visible()
+
+
+def lose_a_node_of_many_disks(page):
+    signal_node(3, signal.SIGSTOP)
+    lines = page.locator("#verdict li")
+    expect(lines.filter(has_text="check its node")).to_have_count(6)
+    expect(lines.first).to_contain_text("cairn admin give-up n4")
+    page.click("#verdict summary")
+    expect(lines.last).to_be_visible()
+
+
+def see_partial_figures(page):
+    signal_node(3, signal.SIGKILL)
+    expect(page.locator("#nodes summary", has_text="n4")).to_contain_text("size unknown")
+    expect(page.locator("#stored")).to_contain_text("without 6 disks out of service")
+    expect(page.locator("#rebuild")).to_have_text("Waiting for disks to return")
+
+
+def see_disks_catch_up(page):
+    # Real disks catch up between two looks. So these stay away, and the page is told that they are back.
+    names = map(str, range(1000))
+    assert page.request.post(f"{origin}/v1/commands", headers=headers, data={"command": "create-bucket", "name": "missed"}).ok
+    while not any(disk["to_catch_up"] for disk in (seen := status(page))["nodes"][3]["disks"]):
+        put(page, "missed", next(names), b"x")
+    for disk in seen["nodes"][3]["disks"]:
+        disk["state"] = "catching-up"
+    page.route("**/v1/status?*", lambda route: route.fulfill(json=seen | {"to_move": 0}))
+    expect(page.locator("#rebuild")).to_contain_text(re.compile(r"[1-9]\d* partitions to go"))
+    expect(page.locator("#nodes details", has_text="n4")).to_contain_text(re.compile(r"partitions, [1-9]\d* to go"))
+
+
 with sync_playwright() as playwright:
     page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
     page.context.set_default_timeout(120_000)

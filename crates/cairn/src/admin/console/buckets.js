@@ -1,6 +1,6 @@
 // The bucket browser. Its place is in the address, so a reload and the back button keep it.
 
-import { bytes, call, command, element, find } from "/common.js";
+import { bytes, call, command, element, find, visible } from "/common.js";
 import { action, ask, field, paragraph } from "/dialog.js";
 import { upload } from "/uploads.js";
 
@@ -8,6 +8,9 @@ import { upload } from "/uploads.js";
 const PICTURE = /\.(png|jpe?g|gif|webp|avif|bmp)$/i;
 const PREVIEW_BYTES = 16 << 20;
 const USAGE_MS = 10000;
+const UNDELETING =
+  "Deleted objects may have old versions: `aws s3api list-object-versions` shows them, and " +
+  "`aws s3api delete-object --version-id` of a delete marker brings its object back.";
 
 let cluster = { buckets: [], public_buckets: [] };
 /** The folder on show. A listing that comes back after it has changed is dropped. */
@@ -32,13 +35,14 @@ export function showBuckets() {
   if (bucket) {
     crumbs.push(" / ", link({ bucket }, bucket), mark(bucket));
     const folders = prefix.split("/").slice(0, -1);
-    folders.forEach((name, nth) => crumbs.push(" / ", link({ bucket, prefix: `${folders.slice(0, nth + 1).join("/")}/` }, name)));
+    folders.forEach((name, nth) => crumbs.push(" / ", link({ bucket, prefix: `${folders.slice(0, nth + 1).join("/")}/` }, visible(name) || "(no name)")));
   }
   find("#crumbs").replaceChildren(...crumbs);
   find("#upload").hidden = find("#search").hidden = !bucket;
   find("#new-bucket").hidden = Boolean(bucket);
   find("#search input").value = search;
   find("#more").hidden = true;
+  find("#unlisted").textContent = "";
   const names = bucket ? [] : cluster.buckets;
   const figures = new Map(names.map((name) => [name, element("p", {})]));
   find("#entries").replaceChildren(...names.map((name) => link({ bucket: name }, face("bucket"), name, mark(name), figures.get(name))));
@@ -55,7 +59,8 @@ async function keepShowingUsage(place, figures) {
   for (const { name, objects, bytes: held, quota_bytes, quota_reached } of usage?.buckets ?? []) {
     const count = `${usage.uncounted_partitions ? "at least " : ""}${objects.toLocaleString()} object${objects === 1 ? "" : "s"}`;
     const quota = quota_bytes === null ? "" : ` of ${bytes(quota_bytes)}${quota_reached ? ": quota reached" : ""}`;
-    Object.assign(figures.get(name) ?? {}, { className: quota_reached ? "warn" : "quiet", textContent: `${count}, ${bytes(held)}${quota}` });
+    const textContent = `${count}, ${bytes(held)}${quota}${objects ? " (with any old versions and parts)" : ""}`;
+    Object.assign(figures.get(name) ?? {}, { className: quota_reached ? "warn" : "quiet", textContent });
   }
   setTimeout(keepShowingUsage, USAGE_MS, place, figures);
 }
@@ -64,13 +69,21 @@ async function list(folder, after) {
   const { bucket, prefix, search } = folder;
   find("#more").hidden = true;
   const query = { bucket, prefix: prefix + search, ...(after && { after }) };
-  const page = await call("/v1/objects", query).catch((error) => void tell(error.message));
-  if (!page || folder !== here) return;
-  const short = (key) => key.slice(prefix.length);
+  const page = await call("/v1/objects", query).catch((error) => ({ error }));
+  if (folder !== here) return;
+  find("#unlisted").textContent = page.error ? `The folder cannot be listed: ${page.error.message}` : "";
+  if (page.error) return Object.assign(find("#more"), { hidden: false, onclick: () => list(folder, after) });
+  const short = (key) => visible(key.slice(prefix.length)) || element("em", {}, "this folder's marker");
   const folders = page.folders.map((inner) => link({ bucket, prefix: inner }, face("folder"), short(inner)));
   find("#entries").append(...folders, ...page.objects.map((object) => card(bucket, object, short(object.key), page.versioning)));
   Object.assign(find("#more"), { hidden: !page.next, onclick: () => list(folder, page.next) });
-  if (!find("#entries").hasChildNodes()) find("#entries").append(search ? "No name begins so." : "There is nothing here.");
+  sayIfEmpty(page.versioning);
+}
+
+function sayIfEmpty(versioning) {
+  if (find("#entries").hasChildNodes() || !find("#more").hidden) return;
+  const nothing = here.search ? "No name begins so." : "There is nothing here.";
+  find("#entries").append(paragraph(nothing, versioning === "off" ? "" : ` ${UNDELETING}`));
 }
 
 /** A signed link runs out, so each use gets a new one. */
@@ -93,23 +106,30 @@ function card(bucket, { key, size_bytes, modified_ms, link: href }, label, versi
     front.addEventListener("error", retry, { once: true });
   }
   const facts = element("p", { className: "quiet" }, `${bytes(size_bytes)}, ${new Date(modified_ms).toLocaleDateString()}`);
-  return element(
+  const shown = element(
     "div",
     {},
     element("a", { href, title: "Download", onclick: download(name, tell) }, front, label, facts),
-    action("Delete", () => remove(name)),
+    action("Delete", () => remove(name, shown)),
     versioning === "off" ? "" : action("Versions", () => showVersions(name)),
   );
+  return shown;
 }
 
 /** Versioning may change while the question is open, so the node is told what was promised. */
-async function remove(name) {
+async function remove(name, shown) {
   const page = await call("/v1/objects", { bucket: name.bucket, prefix: name.key }).catch((error) => void tell(`${name.key}: ${error.message}`));
   if (!page || find("dialog")) return;
   const keep_versions = page.versioning === "enabled";
   const outcome = keep_versions ? "Its versions are kept." : "This cannot be undone.";
   const act = () => call("/v1/object", { ...name, keep_versions }, { method: "DELETE" });
-  if (await ask([paragraph(`Delete ${name.key}? ${outcome}`)], ["Delete"], act)) showBuckets();
+  const what = name.key.endsWith("/") ? `the marker of ${visible(name.key)}, and nothing in that folder` : visible(name.key);
+  if (!(await ask([paragraph(`Delete ${what}? ${outcome}`)], ["Delete"], act))) return;
+  tell(`Deleted ${what}.`);
+  if (!shown.isConnected) return;
+  (shown.nextSibling ?? shown.previousSibling)?.querySelector("a")?.focus({ preventScroll: true });
+  shown.remove();
+  sayIfEmpty(page.versioning);
 }
 
 function showVersions(name) {
@@ -127,7 +147,7 @@ function showVersions(name) {
     Object.assign(more, { hidden: !page?.next, onclick: () => load({ ...name, version: page.next }) });
   };
   load(name);
-  ask([element("h2", {}, `Versions of ${name.key}`), rows, more, notice], []);
+  ask([element("h2", {}, `Versions of ${visible(name.key)}`), rows, more, notice], []);
 }
 
 find("#search").addEventListener("submit", (event) => {
@@ -140,6 +160,8 @@ find("#new-bucket").addEventListener("click", async () => {
   const act = () => command("create-bucket", { name: name.value });
   if (await ask([field("Name", name)], ["Create"], act)) location.hash = address({ bucket: name.value });
 });
+
+find("#upload button").addEventListener("click", () => find("#upload input").click());
 
 find("#upload input").addEventListener("change", async ({ target }) => {
   const files = [...target.files];

@@ -7,12 +7,13 @@ const READING_MS = 500;
 
 /**
  * Shows `contents` above a button for each of `choices`. Gives the choice, or "" if it is dismissed.
- * If there is an `act`, it runs first, and an error from it keeps the dialog open.
+ * If there is an `act`, it runs first, and an error from it keeps the dialog open. Closing the dialog
+ * does not stop an act that has begun, so its outcome is still waited for, and given or shown.
  */
-export function ask(contents, choices, act = () => {}) {
+export async function ask(contents, choices, act = () => {}) {
   const complaint = element("p", { className: "bad", role: "alert" });
   const buttons = choices.map((value) => element("button", { value }, value));
-  const close = element("button", { type: "button", onclick: () => dialog.close("") }, choices.length ? "Cancel" : "Close");
+  const close = element("button", { type: "button", onclick: () => dialog.close() }, choices.length ? "Cancel" : "Close");
   const actions = element("p", { className: "actions" }, ...buttons, close);
   actions.addEventListener("click", ignoreRepeats, { capture: true });
   const form = element("form", {}, ...contents, complaint, actions);
@@ -23,21 +24,29 @@ export function ask(contents, choices, act = () => {}) {
   const disable = (disabled) => buttons.forEach((button) => (button.disabled = disabled));
   disable(isQuestion);
   setTimeout(disable, READING_MS, false);
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    const choice = event.submitter.value;
+  let [answer, acting] = ["", null];
+  const carryOut = async (choice) => {
     form.inert = true;
     try {
       await act(choice);
-      dialog.close(choice);
+      answer = choice;
+      dialog.close();
     } catch (error) {
       complaint.textContent = error.message;
+      if (!dialog.open) await ask([paragraph(`${choice} failed: ${error.message}`)], []);
     }
     form.inert = false;
   };
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    acting = carryOut(event.submitter.value);
+  };
   document.body.append(dialog);
   dialog.showModal();
-  return new Promise((resolve) => (dialog.onclose = () => (dialog.remove(), resolve(dialog.returnValue))));
+  await new Promise((resolve) => (dialog.onclose = resolve));
+  dialog.remove();
+  await acting;
+  return answer;
 }
 
 /** The second half of a double click answers nothing, however slow it is. */

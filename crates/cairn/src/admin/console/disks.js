@@ -1,6 +1,6 @@
 // The nodes, and a picture of each disk's extents.
 
-import { bytes, call, colour, command, easel, element, find, sum } from "/common.js";
+import { bytes, call, colour, command, easel, element, find, sum, update } from "/common.js";
 import { action, ask, paragraph } from "/dialog.js";
 
 /** In a larger cluster, a node's disks are shown when it is clicked or in trouble. */
@@ -13,8 +13,9 @@ const clicked = new Map();
 export async function showNodes(nodes) {
   if (find("#cluster").hidden) return;
   const cards = await Promise.all(nodes.map((node, nth) => card(node, nth)));
-  find("#nodes").replaceChildren(...cards.map(({ details }) => details));
-  for (const [canvas, cells] of cards.flatMap(({ pictures }) => pictures)) paint(canvas, cells);
+  update(find("#nodes"), cards.map(({ details }) => details));
+  const canvases = document.querySelectorAll("#nodes canvas:not([hidden])");
+  cards.flatMap(({ pictures }) => pictures).forEach((cells, nth) => paint(canvases[nth], cells));
 }
 
 async function card(node, nth) {
@@ -27,28 +28,42 @@ async function card(node, nth) {
   const disks = node.disks.map((disk) => {
     const serves = disk.used_bytes !== null;
     const canvas = element("canvas", { hidden: !serves });
-    if (serves) pictures.push([canvas, extents[disk.path] ?? []]);
+    if (serves) pictures.push(extents[disk.path] ?? []);
     const state = element("span", { className: MOODS[disk.state] ?? "bad" }, disk.state.replace("-", " "));
     const number = disk.id === null ? "" : `disk ${disk.id}: `;
     const name = element("span", { title: disk.path }, number, disk.path.split("/").pop(), " ", state);
     const fill = serves ? `${bytes(disk.used_bytes)} of ${bytes(disk.capacity_bytes)}, ` : "";
-    const facts = element("span", { className: "quiet" }, `${fill}${disk.partitions} partitions`);
+    const behind = disk.state === "catching-up" ? `, ${disk.to_catch_up} to go` : "";
+    const facts = element("span", { className: "quiet" }, `${fill}${disk.partitions} partitions${behind}`);
     const problem = element("p", { className: "quiet" }, disk.problem ?? "");
     return element("div", {}, element("p", { className: "bar" }, name, facts), canvas, problem, drainButton(node, [disk], disk.id));
   });
 
-  const used = bytes(sum(node.disks.map((disk) => disk.used_bytes)));
   const summary = element(
     "summary",
-    { onclick: () => clicked.set(node.name, !open) },
+    { onclick: ({ target, currentTarget }) => clicked.set(node.name, target.matches("button") || !currentTarget.parentNode.open) },
     element("strong", {}, node.name),
     element("span", { className: "bad" }, node.answers ? "" : " does not answer"),
     element("span", { className: "warn" }, node.maintenance_until ? " in maintenance" : ""),
-    element("span", { className: "quiet" }, ` ${[node.zone, node.address, used].filter(Boolean).join(" · ")} `),
+    element("span", { className: "warn" }, drainProgress(node.disks)),
+    element("span", { className: "quiet" }, ` ${[node.zone, node.address, held(node.disks)].filter(Boolean).join(" · ")} `),
     drainButton(node, node.disks),
   );
   const details = element("details", { className: "card", open }, summary, element("div", { className: "disks" }, ...disks));
   return { details, pictures };
+}
+
+function held(disks) {
+  const used = sum(disks.map((disk) => disk.used_bytes));
+  if (!disks.some((disk) => disk.partitions > 0 && disk.used_bytes === null)) return bytes(used);
+  return used ? `at least ${bytes(used)}` : "size unknown";
+}
+
+function drainProgress(disks) {
+  const draining = disks.filter((disk) => disk.state === "draining");
+  const left = sum(draining.map((disk) => disk.partitions));
+  if (draining.length) return left ? ` draining, ${left} partitions to go` : " draining, and handing over its keys";
+  return disks.length && disks.every((disk) => disk.state === "drained") ? " drained" : "";
 }
 
 /** For one of a node's disks, or with no `number` for all. */

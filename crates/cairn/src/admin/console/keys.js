@@ -1,9 +1,18 @@
 // The access keys.
 
-import { command, element, find } from "/common.js";
+import { call, command, element, find, update } from "/common.js";
 import { ask, field, paragraph } from "/dialog.js";
 
 let buckets = [];
+let isConfirming = false;
+
+/** The status has the keys of one node's map, which other nodes may not go by. */
+async function confirmKeys() {
+  if (isConfirming || find("#keys").hidden) return;
+  isConfirming = true;
+  find("#keys-doubt").textContent = await call("/v1/keys").then(() => "", (error) => `This list may be wrong: ${error.message}`);
+  isConfirming = false;
+}
 
 export function showKeys(status) {
   buckets = status.buckets;
@@ -14,9 +23,8 @@ export function showKeys(status) {
     if (expires) may.push(`until ${expires}`);
     return element("tr", {}, ...[name, id, may.join(", ") || "none"].map((text) => element("td", {}, text)));
   });
-  const [shown, fresh] = [find("#keys tbody"), element("tbody", {}, ...rows)];
-  // Replacing it would undo a selection that is about to be copied.
-  if (!shown.isEqualNode(fresh)) shown.replaceWith(fresh);
+  update(find("#keys tbody"), rows);
+  confirmKeys();
 }
 
 const select = (options) => element("select", {}, ...options.map(([value, text]) => element("option", { value }, text ?? value)));

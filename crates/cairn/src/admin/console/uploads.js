@@ -1,6 +1,6 @@
 // Uploading files, without replacing any unasked.
 
-import { authorization, call, find } from "/common.js";
+import { authorization, call, find, visible } from "/common.js";
 import { ask, paragraph } from "/dialog.js";
 
 /** `fetch` cannot tell how much it has sent. */
@@ -35,7 +35,7 @@ export async function upload(files, { bucket, prefix }, tell) {
       const isTaken = await exists(name);
       if (isTaken && choice !== "Replace all") {
         const choices = files.length > 1 ? ["Replace", "Replace all", "Skip"] : ["Replace"];
-        choice = await ask([paragraph(`${name.key} exists. Replace it?`)], choices);
+        choice = await ask([paragraph(`${visible(name.key)} exists. Replace it?`)], choices);
         if (choice === "") break;
         if (choice === "Skip") continue;
       }
@@ -43,7 +43,7 @@ export async function upload(files, { bucket, prefix }, tell) {
       await put(name, file, isTaken, ({ loaded }) => (bar.value = loaded / (file.size || 1)));
       done += 1;
     } catch (error) {
-      failures.push(`${file.name} failed: ${error.message}.`);
+      failures.push(`${visible(file.name)} failed: ${error.message}.`);
     }
     bar.hidden = true;
   }
