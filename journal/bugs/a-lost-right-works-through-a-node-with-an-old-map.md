@@ -22,4 +22,4 @@ A write gets 503 if its key loses any right on its bucket meanwhile, even one th
 ## A second look
 
 A tester of this fix cut three of five nodes off. `revoke-key` failed, but its error said "the change is in force" while those nodes still honoured the key. It now says that they may.
-`cairn admin keys` still shows the asked node's own map, and so leaves out a key whose revocation has not been acknowledged.
+`cairn admin keys` [left out such a key](admin-keys-shows-an-old-map.md), which has been fixed since.

@@ -8,7 +8,7 @@ Kind: hang or crash. Status: fixed. Found by: the review of commit fa590a3d.
 
 **Fix.** A key with no lease is vacant, and is taken by compare-and-swap.
 
-**What is left.** `status` does not say when there is no controller for another reason.
+`status` [has since come to say](a-cluster-without-a-controller-is-whole.md) when there is no controller for another reason.
 
 **Test.** `a_controller_is_elected_though_its_key_was_copied_without_a_lease`.
 
