@@ -59,7 +59,12 @@ fn a_node_that_hangs_loses_no_secret_and_leaves_no_blank_page() {
 
 #[test]
 fn the_browser_tells_names_apart_keeps_its_place_and_says_what_failed() {
-    operate(&["tell_names_apart", "delete_on_a_later_page", "upload_offline", "count_deleted_objects"]);
+    operate(&[
+        "tell_names_apart",
+        "delete_on_a_later_page",
+        "upload_offline",
+        "count_deleted_objects",
+    ]);
 }
 
 #[test]

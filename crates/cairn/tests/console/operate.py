@@ -350,13 +350,18 @@ def use_the_keyboard(page):
     expect(page.get_by_role("button", name="Upload")).to_be_focused()
     with page.expect_file_chooser():
         page.get_by_role("button", name="Upload").press("Enter")
-    page.click("nav >> text=Cluster")
+    # On a busy machine n4 may seem silent for a moment, and rightly have no such button.
+    while (healthy := status(page))["nodes"][3]["disks"][0]["state"] != "up":
+        pass
+    page.route("**/v1/status?*", lambda route: route.fulfill(json=healthy))
+    page.goto(origin)
     drain = page.locator("summary", has_text="n4").get_by_role("button")
     drain.focus()
     for _ in range(2):
         with page.expect_response("**/v1/status?*"):
             pass
     expect(drain).to_be_focused()
+    page.unroute_all(behavior="wait")
 
 
 def use_a_phone(page):
@@ -402,8 +407,9 @@ def see_disks_catch_up(page):
     # Real disks catch up between two looks. So these stay away, and the page is told that they are back.
     names = map(str, range(1000))
     assert page.request.post(f"{origin}/v1/commands", headers=headers, data={"command": "create-bucket", "name": "missed"}).ok
-    while not any(disk["to_catch_up"] for disk in (seen := status(page))["nodes"][3]["disks"]):
+    while not any(disk["to_catch_up"] for disk in status(page)["nodes"][3]["disks"]):
         put(page, "missed", next(names), b"x")
+    seen = status(page)
     for disk in seen["nodes"][3]["disks"]:
         disk["state"] = "catching-up"
     page.route("**/v1/status?*", lambda route: route.fulfill(json=seen | {"to_move": 0}))

@@ -132,11 +132,11 @@ fn status_has_the_warnings_that_other_nodes_have_of_the_registry() {
 fn a_cluster_without_a_controller_is_not_whole() {
     let etcd = EtcdCluster::start();
     let cluster = Cluster::on_etcd(&etcd, 3);
-    etcd.put("/cairn/controller", "");
+    etcd.put("/cairn/1/controller", "");
     cluster.wait_for_complaint(0, WHOLE_PATH, "there is no controller");
     wait_for_metric(&cluster, 1, "cairn_troubles", |count| count > 0);
     // A holder that has no lease is replaced.
-    etcd.put("/cairn/controller", "\u{1}");
+    etcd.put("/cairn/1/controller", "\u{1}");
     cluster.wait_until_whole();
 }
 
@@ -150,8 +150,9 @@ fn an_object_that_is_damaged_on_every_disk_is_counted_until_it_is_put_again() {
     cluster.stop_dev();
     for path in cluster.manifest.nodes.iter().flat_map(|it| &it.disks) {
         let (image, file) = (fs::read(path).unwrap(), fs::File::options().write(true).open(path));
-        let at = image.windows(motif.len()).position(|it| it == motif).unwrap();
-        file.unwrap().write_all_at(b"rot", at as u64).unwrap();
+        for (at, _) in (0..).zip(image.windows(motif.len())).filter(|it| it.1 == motif) {
+            file.as_ref().unwrap().write_all_at(b"rot", at).unwrap();
+        }
     }
     cluster.start_dev(&[]);
     eventually("each node to count it", || {
@@ -173,9 +174,7 @@ fn status_says_why_a_survivor_with_a_damaged_record_serves_no_old_key() {
     let status = cluster.wait_for_status("three copies", |it| it.troubles.is_empty());
     let record = format!("settled.{}", status.nodes[0].disks[0].id.unwrap());
     (0..3).for_each(|node| cluster.end(node, Signal::TERM));
-    let path = cluster.folder().join("n1").join(&record);
-    assert!(path.exists());
-    fs::write(path, "torn").unwrap();
+    fs::write(cluster.folder().join("n1").join(&record), "torn").unwrap();
     cluster.spawn(0, &[]);
     cluster.wait_for_complaint(0, WHOLE_PATH, &record);
     s3.get("old").unwrap_err();
@@ -187,8 +186,24 @@ fn an_idle_drive_that_reads_as_zeros_lets_no_other_node_stop() {
     cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
     wait_until_idle(&cluster, 2);
     let disk = fs::File::options().write(true).open(&cluster.manifest.nodes[2].disks[0]).unwrap();
-    disk.write_all_at(&vec![0; 64 << 20], 0).unwrap();
-    disk.sync_data().unwrap();
+    // Unlike such a drive, the file keeps any superblock that the store writes meanwhile.
+    let is_refused = (0..3).any(|_| {
+        disk.write_all_at(&vec![0; 64 << 20], 0).unwrap();
+        disk.sync_data().unwrap();
+        cluster.admin(&["safe-to-stop", "n2"]).is_err()
+    });
+    assert!(is_refused);
+}
+
+#[test]
+fn an_idle_drive_that_has_just_hung_lets_no_other_node_stop() {
+    let cluster = Cluster::dev(&["--disks", "1", "--faults"]);
+    cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
+    wait_until_idle(&cluster, 2);
+    let hung = Control { slowdown: 2_000_000_000, ..Control::default() };
+    hung.apply_to(&cluster.manifest.nodes[2].disks[0]).unwrap();
+    // The fault takes 100 ms to apply.
+    std::thread::sleep(Duration::from_millis(200));
     cluster.admin(&["safe-to-stop", "n2"]).unwrap_err();
 }
 
