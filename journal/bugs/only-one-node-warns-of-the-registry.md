@@ -6,7 +6,7 @@ Kind: errors. Status: fixed. Found by: a tester of the operator's tools.
 
 **Cause.** `upkeep/report.rs` gave only the asked node's own warnings of the registry, and only the controller repeats the census that finds them.
 
-**Fix.** Each node puts them among the problems of its report, which changes no message. A node that has such a warning looks again every 30 s, so that a former controller does not spread an old one for good. Of nodes with the very same problem, eight are named.
+**Fix.** Each node puts them among the problems of its report, which changes no message. A node that has such a warning looks again every 30 s, so that a former controller does not spread an old one for good. They are marked, so that each is shown once, and stays a warning. A first try without the mark turned them into a trouble for each node, which an existing test caught.
 
 **Where else it was sought.** A certificate's flaws take the same way.
 
