@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub const STATUS_PATH: &str = "/v1/status";
 pub const JOBS_PATH: &str = "/v1/jobs";
 pub const USAGE_PATH: &str = "/v1/usage";
+pub const KEYS_PATH: &str = "/v1/keys";
 pub const LOCATE_PATH: &str = "/v1/locate";
 pub const VERIFY_PATH: &str = "/v1/verify";
 pub const SAFE_TO_STOP_PATH: &str = "/v1/safe-to-stop";
@@ -69,6 +70,17 @@ impl fmt::Display for Nodes {
             None => f.write_str(self.node.as_deref().unwrap_or_default()),
         }
     }
+}
+
+/// What stops together with some nodes.
+#[derive(Debug, Clone, Copy, clap::Args, Deserialize)]
+pub struct StopScope {
+    // Off by default, as a reboot takes a member of etcd with it. It lets a node restart beside a
+    // member that etcd cannot spare. See `journal/what-the-operator-is-told.md`.
+    /// Only Cairn stops, and any member of etcd on the same machine keeps running
+    #[arg(long)]
+    #[serde(default)]
+    pub etcd_stays: bool,
 }
 
 /// Whether some nodes can stop now with every key still served.
@@ -334,7 +346,7 @@ pub struct Status {
     /// The public buckets that not everybody may list.
     #[serde(default)]
     pub unlisted_buckets: Vec<String>,
-    /// Without their secrets.
+    /// Without their secrets, and by this node's map. `/v1/keys` has those that are in force.
     pub keys: Vec<KeyStatus>,
 }
 
@@ -417,6 +429,9 @@ pub struct DiskStatus {
     pub problem: Option<String>,
     /// How many it holds, or is joining.
     pub partitions: usize,
+    /// In how many of those it has yet to catch up.
+    #[serde(default)]
+    pub to_catch_up: usize,
     /// What counts against its capacity, the index included; `None` unless it serves.
     pub used_bytes: Option<u64>,
     /// What it can hold; `None` unless it serves.

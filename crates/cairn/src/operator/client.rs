@@ -14,9 +14,9 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, SendBody};
 
 use crate::admin::api::{
-    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes,
-    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VERIFY_PATH,
-    VersionName,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, KEYS_PATH, KeyStatus, LOCATE_PATH, Location, NodeJobs,
+    Nodes, SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopScope, StopVerdict, USAGE_PATH, UsageReport,
+    VERIFY_PATH, VersionName,
 };
 use crate::admin::put_back::{self, Holdings, Request};
 use crate::daemon::Verification;
@@ -65,6 +65,10 @@ impl AdminClient {
         self.get(JOBS_PATH)
     }
 
+    pub(crate) fn keys(&self) -> Result<Vec<KeyStatus>> {
+        self.get(KEYS_PATH)
+    }
+
     pub(crate) fn usage(&self) -> Result<UsageReport> {
         self.get(USAGE_PATH)
     }
@@ -86,8 +90,13 @@ impl AdminClient {
         self.parse(request.header("authorization", &self.authorization).call())
     }
 
-    pub(crate) fn judge_stop(&self, Nodes { node, zone }: &Nodes) -> Result<StopVerdict> {
+    pub(crate) fn judge_stop(
+        &self,
+        Nodes { node, zone }: &Nodes,
+        scope: StopScope,
+    ) -> Result<StopVerdict> {
         let request = self.agent(QUESTION_TIMEOUT)?.get(format!("{}{SAFE_TO_STOP_PATH}", self.url));
+        let request = request.query("etcd_stays", scope.etcd_stays.to_string());
         let names = [("node", node), ("zone", zone)].into_iter();
         let request = request.query_pairs(names.filter_map(|(key, it)| Some((key, it.as_ref()?))));
         self.parse(request.header("authorization", &self.authorization).call())
