@@ -8,14 +8,16 @@
 //! - All else is a claim on the name (`claims.rs`), which first settles its failed puts (`failed_puts.rs`).
 //! - So is what a lifecycle rule expires (`expire.rs`).
 //! - A delete by id is held to the version's lock (`locks.rs`).
-//! - Listings (`list.rs`) go through the registers name by name (`walk.rs`).
+//! - Listings (`list.rs`, `list_current.rs`) go through the registers name by name (`walk.rs`).
 
 mod claims;
 mod current;
 mod expire;
 mod failed_puts;
 mod list;
+mod list_current;
 mod locks;
+mod second_look;
 mod walk;
 
 use cairn_map::Rule;

@@ -1,0 +1,118 @@
+//! Listings of current versions, while others delete versions by id.
+
+use std::pin::pin;
+
+use cairn_map::Versioning::Enabled;
+use cairn_store::{Geometry, Version};
+use futures::future::{Either, join, select, try_join_all};
+use tokio::time::sleep;
+
+use super::stage::{Stage, body};
+use super::world::{Fate, HOP};
+use crate::{Error, ListQuery, VersionId, key};
+
+async fn enabled() -> Stage {
+    let disks = [Geometry::new(256 << 20, None); 3];
+    let stage = Stage::with_disks(&disks, vec![[1, 2, 3]], Stage::config()).await;
+    stage.set_versioning(Enabled).await;
+    stage
+}
+
+async fn add(stage: &Stage, name: &str) -> (String, VersionId) {
+    (name.into(), stage.put(name, &body(1, 10)).await.unwrap().version_id)
+}
+
+async fn hide(stage: &Stage, name: &str) -> (String, VersionId) {
+    (name.into(), stage.client.delete(&stage.bucket, name).await.unwrap().marker.unwrap())
+}
+
+async fn remove(stage: &Stage, (name, id): &(String, VersionId)) {
+    stage.nodes[0].delete_version(&stage.bucket, name, *id, None).await.unwrap();
+}
+
+/// The keys and then the folders of the first page.
+async fn root(stage: &Stage, limit: usize) -> Result<Vec<String>, Error> {
+    let query = ListQuery { delimiter: Some("/".into()), limit, ..ListQuery::default() };
+    let page = stage.client.list(&stage.bucket, &query).await?;
+    Ok(page.entries.into_iter().map(|(name, _)| name).chain(page.prefixes).collect())
+}
+
+/// Lists while one of `doomed` is deleted every `pause` hops. `None` if that ends first.
+async fn root_beside_deletes(
+    stage: &Stage,
+    doomed: &[(String, VersionId)],
+    pause: u32,
+) -> Option<Result<Vec<String>, Error>> {
+    let deletes = async {
+        // As a delete by id would, but not held up by slow scans.
+        for (name, id) in doomed {
+            let register = key::register(&key::object(&stage.bucket, name).unwrap(), *id);
+            let held = stage.store(1).stat(register.clone()).await.unwrap().unwrap().version;
+            let above = Version { step: 1, ..held };
+            let deletes = [1, 2, 3].map(|disk| stage.store(disk).delete(register.clone(), above));
+            try_join_all(deletes).await.unwrap();
+            sleep(pause * HOP).await;
+        }
+    };
+    let listing = async {
+        sleep(2 * pause * HOP).await;
+        root(stage, 30).await
+    };
+    match select(pin!(listing), pin!(deletes)).await {
+        Either::Left((page, _)) => Some(page),
+        Either::Right(_) => None,
+    }
+}
+
+/// Each round of a listing takes 100 hops from now on.
+fn slow_scans(stage: &Stage) {
+    stage.obstruct(&[1, 2, 3].map(|node| (node, "Scan", Fate::Delayed(100 * HOP))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_keeps_losing_its_newest_version_fails_no_long_listing() {
+    let (stage, mut versions) = (enabled().await, Vec::new());
+    for number in 0..1500 {
+        hide(&stage, &format!("trash/{number}")).await;
+    }
+    for _ in 0..30 {
+        versions.insert(0, add(&stage, "index").await);
+    }
+    slow_scans(&stage);
+    assert_eq!(root_beside_deletes(&stage, &versions, 300).await, Some(Ok(vec!["index".into()])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_does_not_wait_for_the_end_of_a_purge() {
+    let (stage, mut markers) = (enabled().await, Vec::new());
+    for number in 0..300 {
+        markers.push(hide(&stage, &format!("old/{number:03}")).await);
+    }
+    add(&stage, "readme").await;
+    slow_scans(&stage);
+    assert_eq!(root_beside_deletes(&stage, &markers, 1).await, Some(Ok(vec!["readme".into()])));
+}
+
+/// The first name needs a second look, and is hidden at each moment of the listing in turn.
+#[tokio::test(start_paused = true)]
+async fn a_folder_is_listed_once_though_its_first_name_goes_before_the_second_look() {
+    for folders in [2, 20] {
+        let stage = enabled().await;
+        let folders = Vec::from_iter((0..folders).map(|number| format!("{number:02}/")));
+        for name in folders.iter().flat_map(|it| ["b", "c"].map(|name| format!("{it}{name}"))) {
+            add(&stage, &name).await;
+            remove(&stage, &hide(&stage, &name).await).await;
+        }
+        slow_scans(&stage);
+        for hops in (0..400).step_by(40) {
+            add(&stage, "00/a").await;
+            remove(&stage, &hide(&stage, "00/a").await).await;
+            let hidden = async {
+                sleep(hops * HOP).await;
+                hide(&stage, "00/a").await
+            };
+            assert_eq!(join(root(&stage, 100), hidden).await.0.as_ref(), Ok(&folders));
+            assert_eq!(root(&stage, 1).await.unwrap(), folders[..1]);
+        }
+    }
+}
