@@ -153,6 +153,11 @@ impl Geometry {
         (self.record_bytes() as usize - MAX_KEY_BYTES - 128) / 32
     }
 
+    /// What those hold, less one for the metadata.
+    pub(crate) fn longest_body_bytes(&self) -> u64 {
+        (self.most_chunks() as u64 - 1) * u64::from(self.chunk_bytes())
+    }
+
     /// The most chunk bytes in one batch of the log.
     pub(crate) fn batch_bytes(&self) -> u32 {
         (self.extent_bytes / 4).min(2 * MIB)

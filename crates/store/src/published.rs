@@ -19,6 +19,7 @@ pub struct Published {
     pub queued_bytes: AtomicU64,
     pub capacity_bytes: AtomicU64,
     pub used_bytes: AtomicU64,
+    pub longest_body_bytes: AtomicU64,
 }
 
 impl Published {
@@ -31,6 +32,7 @@ impl Published {
             (&self.queued_bytes, store.queued_bytes()),
             (&self.capacity_bytes, store.capacity_bytes()),
             (&self.used_bytes, store.used_bytes()),
+            (&self.longest_body_bytes, store.longest_body_bytes()),
         ];
         // Even writing what is there already would take the line from every other core's cache.
         for (copy, count) in counts.into_iter().filter(|(copy, count)| copy.load(Relaxed) != *count)

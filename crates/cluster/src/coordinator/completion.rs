@@ -111,6 +111,7 @@ impl Coordinator {
             let record = self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
             let (versions, sizes) = found?;
             let size_bytes = sizes.iter().sum();
+            self.require_fit(&key, size_bytes).await?;
             // Too few larger uploads fit on a disk for their entries to fill its headroom.
             if size_bytes < self.node.config.min_part_bytes {
                 self.require_room_for_entry(&key, EntryFor::Ending).await?;

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use cairn_map::{Presence, REPLICAS, Versioning};
 use cairn_store::{Key, entry_bytes};
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::sync::SemaphorePermit;
 
@@ -34,6 +35,8 @@ pub(super) const TOMBSTONE_BYTES_AT_ONCE: usize = 512 << 10;
 /// That much is allowed for each so many bytes of a disk, as its headroom grows with it. Once the
 /// limit is reached, deletes that are stuck on one partition keep all others waiting.
 const CAPACITY_PER_ALLOWANCE_BYTES: u64 = 512 << 20;
+/// An object of so many windows is far from too long for the smallest extents.
+const WINDOWS_THAT_FIT: u64 = 64;
 
 impl Coordinator {
     /// To be held from before a delete of `key` asks for room until it has been written.
@@ -69,6 +72,23 @@ impl Coordinator {
         let replaces = replaces.then(|| key.clone());
         let size_bytes = body_bytes + metadata_bytes as u64;
         self.poll_members(key, Op::Room { size_bytes, replaces }, false).await
+    }
+
+    /// Fails if a disk of `key` says that it could never hold an object so long. The others must not
+    /// outvote it, as it would stay behind for good.
+    pub(super) async fn require_fit(
+        self: &Arc<Self>,
+        key: &Key,
+        size_bytes: u64,
+    ) -> Result<(), Error> {
+        if size_bytes <= WINDOWS_THAT_FIT * self.node.config.window_bytes {
+            return Ok(());
+        }
+        let Ok(route) = self.node.route(key) else { return Ok(()) };
+        let ask = Op::Room { size_bytes, replaces: Some(key.clone()) };
+        let asked = route.seats().map(|seat| self.ask_for_room(&route, seat, ask.clone(), false));
+        let is_too_long = join_all(asked).await.contains(&Err(Refusal::TooLarge));
+        if is_too_long { Err(Error::TooLarge) } else { Ok(()) }
     }
 
     /// The body of a claim that links the bytes of `object`, if there is room to put those again: a

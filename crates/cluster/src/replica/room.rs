@@ -88,6 +88,10 @@ impl Handler<'_> {
 
     pub(super) async fn room_for(&self, size_bytes: u64, replaces: Option<Key>) -> Response {
         match replaces {
+            // With no key, the bytes may be those of several objects.
+            Some(_) if size_bytes > self.replica.store.longest_body_bytes() => {
+                return Err(Refusal::TooLarge);
+            }
             Some(key) => self.require_room_to_replace(&key, size_bytes).await?,
             None => self.require_room(size_bytes)?,
         }

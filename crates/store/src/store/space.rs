@@ -66,6 +66,10 @@ impl Store {
         u64::from(extents) * u64::from(geometry.packed_bytes()) / 100 * 99
     }
 
+    pub fn longest_body_bytes(&self) -> u64 {
+        self.medium.geometry.longest_body_bytes()
+    }
+
     pub fn used_bytes(&self) -> u64 {
         let chunks = self.medium.extents.needed_bytes();
         chunks + self.holds.reserved_bytes + INDEX_WEIGHT * self.index.tally.bytes
@@ -79,10 +83,10 @@ impl Store {
         if state.reserved_bytes.is_some() {
             return Ok(());
         }
-        let chunks = state.size_bytes.div_ceil(geometry.chunk_bytes().into()) + 1;
-        if chunks > geometry.most_chunks() as u64 {
+        if state.size_bytes > geometry.longest_body_bytes() {
             return Err(Error::TooLarge);
         }
+        let chunks = state.size_bytes.div_ceil(geometry.chunk_bytes().into()) + 1;
         let blocks = state.size_bytes.div_ceil(geometry.block_bytes.into()) + 1;
         let entry_bytes = INDEX_WEIGHT * (64 + 16 * chunks) + extra_bytes as u64;
         let bytes = state.size_bytes + blocks * u64::from(CHECKSUM_BYTES) + entry_bytes;
