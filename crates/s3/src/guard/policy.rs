@@ -2,7 +2,11 @@
 //!
 //! What is not understood is refused, as to pass over it could allow more than its writer meant.
 
+use std::marker::PhantomData;
+
 use s3s::{S3Error, S3ErrorCode, S3Result};
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::value::RawValue;
 use wildmatch::WildMatch;
@@ -63,7 +67,7 @@ struct WrittenStatement {
     action: List<String>,
     resource: List<String>,
     #[serde(default)]
-    condition: WrittenCondition,
+    condition: InBraces<WrittenCondition>,
 }
 
 #[derive(Default, Deserialize)]
@@ -76,7 +80,31 @@ struct WrittenCondition {
 }
 
 fn not_null<'de, D: Deserializer<'de>>(json: D) -> Result<Option<Compared>, D::Error> {
-    Compared::deserialize(json).map(Some)
+    InBraces::deserialize(json).map(|InBraces(compared)| Some(compared))
+}
+
+/// A struct that must be a JSON object. `serde` would also take a list for its fields, in order.
+#[derive(Default)]
+struct InBraces<T>(T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for InBraces<T> {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        struct Fields<T>(PhantomData<T>);
+
+        impl<'de, T: Deserialize<'de>> Visitor<'de> for Fields<T> {
+            type Value = T;
+
+            fn expecting(&self, text: &mut std::fmt::Formatter) -> std::fmt::Result {
+                text.write_str("an object, in braces")
+            }
+
+            fn visit_map<A: MapAccess<'de>>(self, fields: A) -> Result<T, A::Error> {
+                T::deserialize(MapAccessDeserializer::new(fields))
+            }
+        }
+
+        json.deserialize_map(Fields(PhantomData)).map(Self)
+    }
 }
 
 #[derive(Deserialize)]
@@ -129,7 +157,7 @@ impl Policy {
     pub fn parse(json: &str) -> S3Result<Self> {
         check_length(json.len())?;
         // Not through `Value` or a map, which keep only the last of a field that is repeated.
-        let written: WrittenPolicy = serde_json::from_str(json).map_err(malformed)?;
+        let InBraces::<WrittenPolicy>(written) = serde_json::from_str(json).map_err(malformed)?;
         let written = match written.statement.get() {
             many if many.starts_with('[') => serde_json::from_str(many),
             one => serde_json::from_str(one).map(|it| vec![it]),
@@ -161,7 +189,7 @@ impl Policy {
 }
 
 impl Statement {
-    fn new(written: WrittenStatement) -> S3Result<Self> {
+    fn new(InBraces(written): InBraces<WrittenStatement>) -> S3Result<Self> {
         let without = |start: &str, text: String| match text.strip_prefix(start) {
             Some(rest) => Ok(rest.to_owned()),
             None if text == "*" => Ok(text),
@@ -169,7 +197,7 @@ impl Statement {
         };
         let actions = written.action.into_vec().into_iter().map(|it| it.to_ascii_lowercase());
         let resources = written.resource.into_vec().into_iter();
-        let WrittenCondition { string_equals, string_like } = written.condition;
+        let WrittenCondition { string_equals, string_like } = written.condition.0;
         let conditions =
             [(Comparison::StringEquals, string_equals), (Comparison::StringLike, string_like)]
                 .into_iter()
