@@ -1,5 +1,6 @@
 """Text that could be read in two ways is read as its sender meant it, or is refused."""
 
+import itertools
 import time
 from unittest.mock import patch
 
@@ -50,6 +51,19 @@ class Version2(BucketTest):
         forged = url.replace("%0Ax-amz-meta-verified%3A", "&x-amz-meta-verified=")
         self.assertEqual(Request("PUT", forged, b"new").send().outcome, DENIED)
         self.assertEqual(self.keys(), [])
+
+    def test_a_write_cannot_carry_a_condition_which_its_holder_could_drop(self):
+        tag = self.put("key", b"old")["ETag"]
+        link = {it: self.s3.generate_presigned_url(f"{it.lower()}_object", self.at("key")) for it in ("GET", "PUT", "DELETE")}
+        for method, condition in ("PUT", {"If-Match": tag}), ("PUT", {"If-None-Match": "*"}), ("DELETE", {"If-Match": tag}):
+            self.assertEqual(Request(method, link[method], headers=condition).send().outcome, DENIED)
+        self.assertEqual(Request("GET", link["GET"], headers={"If-None-Match": tag}).send().status, 304)
+        self.assertEqual(Request("GET", link["GET"], headers={"If-Range": tag, "Range": "bytes=1-"}).send().body, b"ld")
+
+    def test_a_link_cannot_be_about_a_lock(self):
+        for method, what in itertools.product(["get", "put"], ["legal_hold", "retention"]):
+            link = self.s3.generate_presigned_url(f"{method}_object_{what}", self.at("key"))
+            self.assertEqual(Request(method.upper(), link).send().outcome, DENIED)
 
     def test_one_header_and_a_part_of_an_upload_can_be_signed(self):
         url = self.link("put_object", Metadata={"name": "a"}, ContentType="image/png")
