@@ -8,8 +8,11 @@ Kind: wrong answer. Status: fixed. Found by: the review of commit fa590a3d.
 
 **Fix.** That gets 400 if the key has any version, as one above the marker and one below it look the same.
 
-**What is left.** If a put has made a new null version meanwhile, the listing goes on beneath that. A client that has just seen the new one sends the same request, and is owed just that answer. `NextVersionIdMarker` has neither flaw.
+The first fix left one case open. If a put had made a new null version meanwhile, the listing went on beneath that. A client that has just seen the new one sends the same request, so both now get 400 if a version of that key would come next.
+Where the null version is the key's oldest, as after versioning is first enabled, `null` still works. `NextVersionIdMarker` has neither flaw.
 
-**Test.** `a_listing_repeats_nothing_after_a_null_version_that_has_left_no_trace`.
+**Where else it was sought.** The console and `put-back` went on from the last id too. They now use the same marker as S3's listing.
 
-**Cost.** Such a client gets an error, and must list the key again.
+**Test.** `a_listing_repeats_nothing_after_a_null_version_that_has_left_no_trace` and `a_listing_repeats_nothing_after_a_null_version_that_was_replaced`.
+
+**Cost.** A client that goes on from `null` gets an error if that was written above other versions, even if nothing has changed. It must use `NextVersionIdMarker`.

@@ -279,18 +279,15 @@ pub enum Error {
     /// The text is no [`VersionId`].
     #[error("the version id is malformed; take one from a listing of versions")]
     InvalidVersionId,
-    /// A listing was to go on after a null version that has left no trace among its name's others.
+    /// A listing was to go on after a null version, whose place among its name's others is not certain.
     #[error(
-        "that key has no null version any more, so nothing shows which of its versions come after it; \
-         go on from the last page's NextVersionIdMarker, or list the key again"
+        "that key's null version may have been replaced or deleted, so nothing shows which of its \
+         versions come after it; go on from the last page's NextVersionIdMarker, or list the key again"
     )]
     LostMarker,
-    /// A key with a zero byte can have only a null version. Nothing was written.
-    #[error(
-        "a key with a zero byte cannot be written while versioning is enabled; choose another, or \
-         delete this one as the version `null`"
-    )]
-    UnversionableKey,
+    /// The key cannot be written so. Nothing was written.
+    #[error("{0}")]
+    BadName(crate::key::NameFault),
     /// The version's lock forbids it. Nothing was written.
     #[error("{0}")]
     Locked(Protection),

@@ -33,7 +33,7 @@ pub fn from_cluster(error: Error) -> S3Error {
         }
         Error::DeleteMarker { .. } => (S3ErrorCode::NoSuchKey, None),
         Error::NoSuchVersion => (S3ErrorCode::NoSuchVersion, None),
-        Error::InvalidVersionId | Error::LostMarker | Error::UnversionableKey => {
+        Error::InvalidVersionId | Error::LostMarker | Error::BadName(_) => {
             (S3ErrorCode::InvalidArgument, None)
         }
         Error::Locked(_) => (S3ErrorCode::AccessDenied, None),

@@ -97,7 +97,9 @@ pub(super) fn refused(error: Error) -> (StatusCode, String) {
         | Error::NoSuchKey
         | Error::NoSuchVersion
         | Error::DeleteMarker { .. } => StatusCode::NOT_FOUND,
-        Error::KeyTooLong | Error::InvalidVersionId | Error::LostMarker => StatusCode::BAD_REQUEST,
+        Error::KeyTooLong | Error::BadName(_) | Error::InvalidVersionId | Error::LostMarker => {
+            StatusCode::BAD_REQUEST
+        }
         Error::ConditionFailed { .. } => {
             return (
                 StatusCode::PRECONDITION_FAILED,
@@ -155,7 +157,7 @@ async fn versions(State(daemon): Shared, Query(name): Query<VersionName>) -> Ans
     Ok(Json(History { versions: versions.collect(), next }))
 }
 
-/// Newest first, from after the version that is named. If there are more, it gives the last one's id too.
+/// Newest first, from after the version that is named. If there are more, it says where to go on.
 pub(super) async fn versions_of(
     coordinator: &Arc<Coordinator>,
     bucket: &Bucket,
@@ -168,7 +170,7 @@ pub(super) async fn versions_of(
     let own = page.entries.into_iter().take_while(|(key, _)| *key == name.key);
     let versions = Vec::from_iter(own.map(|(_, version)| version));
     let last = versions.last().filter(|_| page.next.as_ref() == Some(&name.key));
-    let next = last.map(|it| it.info.version_id.to_string());
+    let next = last.map(|it| it.marker().to_string());
     Ok((versions, next))
 }
 

@@ -47,7 +47,7 @@ pub(super) enum Subject {
 
 impl Subject {
     pub fn of(bucket: &Bucket, Address { name, version_id }: Address) -> Result<Self, Error> {
-        let null = key::object(bucket, name)?;
+        let null = key::stored(bucket, name)?;
         Ok(match version_id {
             // That would stand for the name's top.
             Some(VersionId::Own(Position::TOP)) => return Err(Error::InvalidVersionId),

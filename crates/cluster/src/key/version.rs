@@ -8,7 +8,7 @@ use std::ops::Range;
 use cairn_map::{Map, Versioning};
 use cairn_store::{Key, Stat};
 
-use super::{HEAD_BYTES, Kind, VERSION_TAIL_BYTES, as_kind, bucket_of};
+use super::{HEAD_BYTES, Kind, VERSION_TAIL_BYTES, as_kind, bucket_of, check_mode};
 use crate::{Error, Position, VersionId};
 
 /// Where the version `id` is kept of the name whose null version is at `null`.
@@ -93,9 +93,7 @@ pub(crate) fn id_of_write(
     if mode != Versioning::Enabled || !Kind::Object.is_kind_of(key) {
         return Ok(VersionId::Null);
     }
-    // With a zero in its name, its versions would sort among those of another.
-    let is_versionable = !key[HEAD_BYTES..].contains(&0);
-    is_versionable.then_some(VersionId::Own(position)).ok_or(Error::UnversionableKey)
+    check_mode(&key[HEAD_BYTES..], mode).map(|()| VersionId::Own(position))
 }
 
 #[cfg(test)]

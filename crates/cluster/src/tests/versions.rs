@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cairn_map::Versioning::{self, Enabled, Off, Suspended};
+use cairn_store::Header;
 
 use super::stage::{Stage, WINDOW, body, drain};
 use super::world::Fate;
+use crate::key::{self, NameFault};
 use crate::{Address, ByteRange, Error, ListQuery, ObjectInfo, Runtime, VersionId};
 
 async fn enabled() -> Stage {
@@ -45,7 +47,7 @@ pub(super) async fn list(stage: &Stage, mut query: ListQuery, of_versions: bool)
         let (entries, prefixes): (Vec<Line>, _);
         if of_versions {
             let page = stage.client.list_versions(&stage.bucket, &query, after_id).await.unwrap();
-            after_id = page.entries.last().map(|(_, it)| it.info.version_id);
+            after_id = page.entries.last().map(|(_, it)| it.marker());
             entries = page
                 .entries
                 .into_iter()
@@ -184,8 +186,7 @@ async fn a_listing_repeats_nothing_after_a_null_version_that_has_left_no_trace()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a version is listed twice")]
-async fn known_issue_a_listing_repeats_versions_after_a_null_version_that_was_replaced() {
+async fn a_listing_repeats_nothing_after_a_null_version_that_was_replaced() {
     let stage = enabled().await;
     for mode in [Enabled, Suspended, Enabled] {
         stage.set_versioning(mode).await;
@@ -221,7 +222,7 @@ async fn a_listing_goes_on_after_versions_that_were_deleted_as_they_were_listed(
             [remove(&stage, "k", id).await, remove(&stage, "k", id).await],
             [Ok(true), Ok(false)]
         );
-        (query.after, after_id) = (page.next, Some(id));
+        (query.after, after_id) = (page.next, Some(listed.marker()));
     }
     assert_eq!((query.after, stage.get("k").await), (None, Err(Error::NoSuchKey)));
 }
@@ -310,13 +311,33 @@ async fn a_delete_by_id_heeds_its_condition_on_that_version() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn what_was_stored_under_the_empty_name_can_be_read_listed_and_deleted() {
+    let stage = enabled().await;
+    let (key, version) = (key::stored(&stage.bucket, "").unwrap(), Default::default());
+    for disk in 1..=3 {
+        let (attributes, metadata) = (Default::default(), "metadata".into());
+        let header = Header { key: key.clone(), version, attributes, metadata };
+        stage.store(disk).put(header, Vec::new()).await.unwrap();
+    }
+    assert_eq!(stage.put("", &body(1, 10)).await, Err(Error::BadName(NameFault::Empty)));
+    stage.put("k", &body(1, 10)).await.unwrap();
+    assert_eq!(stage.get("").await, Ok(Bytes::new()));
+    assert_eq!(list(&stage, ListQuery { limit: 1, ..ListQuery::default() }, true).await.len(), 2);
+    assert_eq!(remove(&stage, "", VersionId::Null).await, Ok(true));
+    assert_eq!(stage.get("").await, Err(Error::NoSuchKey));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_name_with_a_zero_byte_keeps_its_null_version_and_gets_no_other() {
     let stage = Stage::new().await;
     for name in ["k", "k\0x"] {
         stage.put(name, &body(1, 10)).await.unwrap();
     }
     stage.set_versioning(Enabled).await;
-    assert_eq!(stage.put("k\0x", &body(2, 10)).await, Err(Error::UnversionableKey));
+    assert_eq!(
+        stage.put("k\0x", &body(2, 10)).await,
+        Err(Error::BadName(NameFault::Unversionable))
+    );
     let id = stage.put("k", &body(3, 10)).await.unwrap().version_id;
     assert_eq!(stage.get("k\0x").await, Ok(body(1, 10)));
     let lines = list(&stage, ListQuery { limit: 1, ..ListQuery::default() }, true).await;

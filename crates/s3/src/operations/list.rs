@@ -191,9 +191,7 @@ impl Operations {
         self.confirm_if_past_the_prefix(bucket, &page.query).await?;
         let listing =
             self.coordinator.list_uploads(bucket, &page.query, after_id).await.or_s3_error()?;
-        // A zero follows the name in an upload's stored key, and can match one in the prefix.
-        let entries = listing.entries.iter().filter(|(key, _)| key.starts_with(&page.query.prefix));
-        let uploads = entries.map(|(key, id)| MultipartUpload {
+        let uploads = listing.entries.iter().map(|(key, id)| MultipartUpload {
             key: page.write(key),
             upload_id: Some(id.to_string()),
             initiated: Some(text::timestamp(id.created_ms())),

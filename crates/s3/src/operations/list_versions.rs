@@ -1,8 +1,8 @@
 //! Listings of versions. `s3s` would write all delete markers apart from the versions, but clients
 //! need them in one order to tell what an object was at some time.
 
-use cairn_cluster::{ListedVersion, ObjectInfo, VersionId};
-use cairn_map::Right;
+use cairn_cluster::{ByteRange, Error, ListedVersion, VersionId};
+use cairn_map::{Bucket, Right};
 use hyper::http::request::Parts;
 use s3s::dto::*;
 use s3s::xml::{SerResult, SerializeContent, Serializer};
@@ -22,7 +22,11 @@ impl Operations {
         permit: &Permit,
         parts: &Parts,
     ) -> S3Result<HttpResponse> {
-        let (bucket, (page, after_id)) = (permit.bucket(), read_query(parts)?);
+        let (bucket, (mut page, after_id)) = (permit.bucket(), read_query(parts)?);
+        if after_id.is_some() && page.query.after.is_none() {
+            Box::pin(self.require_the_empty_key(bucket)).await?;
+            page.query.after = Some(String::new());
+        }
         self.confirm_if_past_the_prefix(bucket, &page.query).await?;
         let listing = self.coordinator.list_versions(bucket, &page.query, after_id).await;
         // Only now, as the listing may be how this node has learned that the bucket has versions.
@@ -33,8 +37,7 @@ impl Operations {
         let listing = listing.or_s3_error()?;
         // A page may end with a common prefix, which has no version to go on from.
         let last = listing.entries.last().filter(|(key, _)| Some(key) == listing.next.as_ref());
-        let next_id =
-            last.filter(|_| has_versions).map_or(VersionId::Null, |(_, it)| marker_after(&it.info));
+        let next_id = last.filter(|_| has_versions).map_or(VersionId::Null, |(_, it)| it.marker());
         let output = ListObjectVersionsOutput {
             common_prefixes: page.prefixes(&listing),
             key_marker: page.write(page.query.after.as_deref().unwrap_or_default()),
@@ -54,12 +57,17 @@ impl Operations {
             listing.entries.iter().try_for_each(|(key, it)| write_entry(xml, page.write(key), it))
         }))
     }
-}
 
-/// Where the next page begins. `null` would not do: by then that version may have been deleted or
-/// replaced, and the versions that were above it would be listed again.
-fn marker_after(last: &ObjectInfo) -> VersionId {
-    VersionId::Own(last.position())
+    /// Release 0.2.0 could store it. A client that goes on from one of its versions sends no `key-marker`.
+    async fn require_the_empty_key(&self, bucket: &Bucket) -> S3Result<()> {
+        match self.coordinator.get_ignoring_tags(bucket, "", ByteRange::Nothing.into()).await {
+            Err(Error::NoSuchKey) => {
+                Err(s3_error!(InvalidArgument, "a version-id-marker needs a key-marker"))
+            }
+            Err(Error::DeleteMarker { .. }) => Ok(()),
+            found => found.map(drop).or_s3_error(),
+        }
+    }
 }
 
 /// The page, and the version of its `key-marker` after which it begins.
@@ -70,9 +78,6 @@ fn read_query(parts: &Parts) -> S3Result<(Page, Option<VersionId>)> {
     let (after, encoding) = (get("key-marker"), get("encoding-type").map(Into::into));
     let page = Page::new(get("prefix"), get("delimiter"), after, size, encoding, &parts.headers)?;
     let after_id = get("version-id-marker").filter(|it| !it.is_empty()).map(|it| it.parse());
-    if after_id.is_some() && page.query.after.is_none() {
-        return Err(s3_error!(InvalidArgument, "a version-id-marker needs a key-marker"));
-    }
     Ok((page, after_id.transpose().or_s3_error()?))
 }
 

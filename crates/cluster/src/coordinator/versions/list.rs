@@ -15,6 +15,13 @@ use crate::{
     Coordinator, Error, ListQuery, ListedVersion, Listing, ObjectInfo, Position, VersionId,
 };
 
+impl ListedVersion {
+    /// The `after_id` of a page that begins after this one. Unlike the id `null`, it keeps its place.
+    pub fn marker(&self) -> VersionId {
+        VersionId::Own(self.info.position())
+    }
+}
+
 /// What a listing has found so far.
 pub(super) struct Lines {
     pub items: Vec<Item>,
@@ -43,8 +50,8 @@ impl Coordinator {
     /// One page of a bucket's versions and markers, by name and then from the newest down. With
     /// `after_id`, it starts with the older versions of the name `query.after`.
     ///
-    /// That version need not exist any more, unless it is a null version that has left no trace of its
-    /// place. If a null version has since been replaced, the page starts beneath the new one.
+    /// That version need not exist any more. But `null` does not say where its version stood, as that may
+    /// have been replaced since. So it is refused if the name has versions that may have come before it.
     pub async fn list_versions(
         self: &Arc<Self>,
         bucket: &Bucket,
@@ -62,7 +69,7 @@ impl Coordinator {
     ) -> Result<Listing<ListedVersion>, Error> {
         let mut resumed = None;
         let scope = Scope::of(bucket, Kind::Object, query, |after| {
-            let null = key::object(bucket, after)?;
+            let null = key::stored(bucket, after)?;
             resumed = after_id.map(|id| (null.clone(), id));
             Ok(if after_id.is_some() { null } else { key::successor(&null) })
         })?;
@@ -80,7 +87,7 @@ impl Coordinator {
                 VersionId::Own(position) => position,
                 VersionId::Null => held.position().unwrap_or(Position::TOP),
             };
-            unplaced = (id == VersionId::Null && held.holding.is_none()).then(|| null.clone());
+            unplaced = (id == VersionId::Null).then(|| null.clone());
             walk.beneath = Some((position, held.holding));
             latest = Some((null[key::HEAD_BYTES..].to_vec(), current.position()));
         }

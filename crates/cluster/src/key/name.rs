@@ -1,0 +1,70 @@
+//! Which names there may be.
+//!
+//! Every key that a client's name goes into is made by [`checked`]. Earlier releases let more names in,
+//! and what they stored can still be read and deleted.
+
+use bytes::BufMut;
+use cairn_map::{Bucket, Versioning};
+use cairn_store::Key;
+
+use super::{HEAD_BYTES, Kind};
+use crate::{Error, MAX_KEY_BYTES};
+
+/// Why a name cannot be written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum NameFault {
+    /// No URL can name it, and no listing can go on from it.
+    #[error("a key cannot be empty; delete one that is listed by its version id")]
+    Empty,
+    /// A zero ends the name in a version's key, so its versions would sort before those of a shorter name.
+    #[error(
+        "a key with a zero byte cannot be written while versioning is enabled; choose another, or \
+         delete this one as the version `null`"
+    )]
+    Unversionable,
+    /// Two zeros follow the name in an upload's key, so its uploads would sort among those of a shorter name.
+    #[error(
+        "a key that ends with a zero byte, or has two in a row, cannot be uploaded in parts; choose \
+         another, or put it whole"
+    )]
+    NotInParts,
+}
+
+/// What a name is wanted for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Purpose {
+    /// To find what is stored, or as a bound of a range.
+    Find,
+    /// A write gets its mode only with its version, and must then pass [`check_mode`] too.
+    Write,
+    BeginUpload,
+}
+
+pub(super) fn checked(
+    bucket: &Bucket,
+    kind: Kind,
+    name: &str,
+    purpose: Purpose,
+) -> Result<Key, Error> {
+    if name.len() > MAX_KEY_BYTES {
+        return Err(Error::KeyTooLong);
+    } else if name.is_empty() && purpose != Purpose::Find {
+        return Err(Error::BadName(NameFault::Empty));
+    } else if purpose == Purpose::BeginUpload {
+        check_mode(name.as_bytes(), bucket.settings.versioning)?;
+        if name.ends_with('\0') || name.contains("\0\0") {
+            return Err(Error::BadName(NameFault::NotInParts));
+        }
+    }
+    let mut key = Vec::with_capacity(HEAD_BYTES + name.len());
+    key.put_u64(bucket.id.0);
+    key.put_slice(&[bucket.grouping_depth, kind as u8]);
+    key.put_slice(name.as_bytes());
+    Ok(key.into())
+}
+
+/// Fails if `name` can get neither an object nor a delete marker in that mode.
+pub fn check_mode(name: &[u8], mode: Versioning) -> Result<(), Error> {
+    let is_writable = mode != Versioning::Enabled || !name.contains(&0);
+    is_writable.then_some(()).ok_or(Error::BadName(NameFault::Unversionable))
+}
