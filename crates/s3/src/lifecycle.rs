@@ -15,6 +15,10 @@ use s3s::{S3Error, S3Result, s3_error};
 use crate::tags::Tags;
 use crate::text;
 
+/// S3's default for which objects are too small to change their storage class. None does here, but
+/// Terraform sets this with any rules, and waits until it reads back.
+pub const TRANSITION_MINIMUM: &str = "all_storage_classes_128K";
+
 const MAX_RULES: usize = 1000;
 /// Every node keeps the rules in its map.
 const MAX_BYTES: usize = 128 * 1024;

@@ -35,6 +35,8 @@ const LINGER: Duration = Duration::from_secs(5);
 
 /// Room for the longest key and the longest source of a copy, encoded, and all stored headers.
 const MAX_HEAD_BYTES: usize = 64 * 1024;
+/// The limits on metadata leave room for some 630 entries, each a header.
+pub(crate) const MAX_HEADERS: usize = 768;
 
 /// How long to pause after an error in accepting.
 const ERROR_PAUSE: Duration = Duration::from_millis(100);
@@ -169,11 +171,13 @@ async fn converse(
     http.timer(TokioTimer::new())
         .header_read_timeout(limits.idle)
         .max_header_size(MAX_HEAD_BYTES)
+        .max_headers(MAX_HEADERS)
         .max_buf_size(BUFFER_BYTES)
         // A client that has finished sending still gets its answer, and a commit is never
         // dropped halfway because its client left. A write asks its `Sender` before it commits.
         .half_close(true);
     let service = service_fn(|request: Request<Incoming>| async move {
+        account.parsed(request.headers().len());
         if !request.method().is_safe() {
             peer.acknowledge();
         }

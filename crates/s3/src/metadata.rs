@@ -40,6 +40,10 @@ pub const USER_PREFIX: &str = "x-amz-meta-";
 const MAX_USER_BYTES: usize = 2 * 1024;
 const MAX_TOTAL_BYTES: usize = 8 * 1024;
 
+/// What is around the Base64 of an encoded word.
+const WORD_START: &str = "=?UTF-8?B?";
+const WORD_END: &str = "?=";
+
 /// Beside an object.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ObjectRecord {
@@ -174,8 +178,10 @@ impl StoredHeaders {
                 continue;
             }
             let user_name = name.as_str().strip_prefix(USER_PREFIX);
-            user_bytes += user_name.map_or(0, |name| name.len() + value.len());
-            total_bytes += name.as_str().len() + value.len();
+            // What was read can be put back, though `add_to` has made it longer.
+            let value_bytes = user_name.and_then(|_| decoded_bytes(&value)).unwrap_or(value.len());
+            user_bytes += user_name.map_or(0, |name| name.len() + value_bytes);
+            total_bytes += name.as_str().len() + value_bytes;
             stored.push((Bytes::copy_from_slice(name.as_ref()), value.into()));
         }
         if user_bytes > MAX_USER_BYTES || total_bytes > MAX_TOTAL_BYTES {
@@ -193,14 +199,21 @@ impl StoredHeaders {
     pub fn add_to(self, headers: &mut HeaderMap) -> S3Result<()> {
         for (name, mut value) in self.0 {
             if !value.is_ascii() && name.starts_with(USER_PREFIX.as_bytes()) {
-                value =
-                    format!("=?UTF-8?B?{}?=", base64_simd::STANDARD.encode_to_string(value)).into();
+                let base64 = base64_simd::STANDARD.encode_to_string(value);
+                value = [WORD_START, &base64, WORD_END].concat().into();
             }
             let name = HeaderName::from_bytes(&name).map_err(|_| unreadable())?;
             headers.insert(name, HeaderValue::from_maybe_shared(value).map_err(|_| unreadable())?);
         }
         Ok(())
     }
+}
+
+/// The length of the value that would be answered with this encoded word, if any would.
+fn decoded_bytes(word: &[u8]) -> Option<usize> {
+    let base64 = word.strip_prefix(WORD_START.as_bytes())?.strip_suffix(WORD_END.as_bytes())?;
+    let value = base64_simd::STANDARD.decode_to_vec(base64).ok()?;
+    (!value.is_ascii()).then_some(value.len())
 }
 
 /// Whether an object keeps the header of that name.

@@ -30,3 +30,10 @@ pub fn xml_answer_in(
     response.headers_mut().insert(CONTENT_TYPE, text::XML_TYPE);
     response
 }
+
+/// The key that a request named, for its answer to repeat. One that XML 1.0 cannot carry is left out,
+/// as a strict client would take the whole answer for a failure.
+pub fn echoed(key: String) -> Option<String> {
+    let is_xml = |it| matches!(it, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..);
+    key.chars().all(is_xml).then_some(key)
+}

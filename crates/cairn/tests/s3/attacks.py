@@ -432,6 +432,12 @@ class Attacks(BucketTest):
             self.assert_served()
         self.assert_logged("s3 port is short of memory for heads, and closed")
 
+    def test_short_heads_have_hundreds_of_headers(self):
+        head = Request("POST", NODE["s3"] + "/", b"body", {f"{number:x}": "" for number in range(700)}).head()
+        self.hold(S3, 300, head)
+        self.wait_for("heads to be charged", lambda: evictions("s3", "heads") > 0)
+        self.assert_served()
+
     def test_connections_say_nothing(self):
         with self.within_budget():
             self.hold(S3, 8300, b"GET / HTTP/1.1\r\n")

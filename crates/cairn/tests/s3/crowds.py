@@ -63,7 +63,7 @@ class Crowds(BucketTest):
             for headers, expected in [
                 ({"a": "v" * 60 * KIB}, (status,)),
                 ({"a": "v" * 65 * KIB}, (431, None)),
-                ({f"a{number}": "v" for number in range(200)}, (431, None)),
+                ({f"a{number}": "v" for number in range(769)}, (431, None)),
             ]:
                 request = Request("GET", url, headers=headers)
                 with connect(request.address) as connection:

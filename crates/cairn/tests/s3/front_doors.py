@@ -18,6 +18,7 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import movers
 from botocore.exceptions import BotoCoreError, ClientError
@@ -114,6 +115,12 @@ class WithNoFault(DoorTest):
         expected = {"Metadata": metadata, "ContentDisposition": disposition, "CacheControl": "c" * 7000}
         for _ in ENDPOINTS:
             self.assert_has(door.get_object(**self.at("key"), ResponseCacheControl="c" * 7000), expected)
+
+    def test_hundreds_of_entries_of_metadata_get_through(self) -> None:
+        self.enterContext(mock.patch("http.client._MAXHEADERS", 1000))
+        door, metadata = client(DOOR), {str(it): "v" for it in range(500)}
+        door.put_object(**self.at("key"), Body=b"value", Metadata=metadata)
+        self.assertEqual(door.head_object(**self.at("key"))["Metadata"], metadata)
 
     def test_a_body_with_no_length_needs_a_digest(self) -> None:
         self.put("key")

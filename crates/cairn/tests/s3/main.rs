@@ -68,6 +68,16 @@ fn boto3_can_use_buckets_objects_and_listings() {
 }
 
 #[test]
+fn an_odd_key_works_throughout_or_is_refused_at_once() {
+    run("ordinary.Keys", &cluster(&["--disks", "1"]));
+}
+
+#[test]
+fn no_request_within_the_stated_limits_is_refused() {
+    run("ordinary.WithinLimits", &cluster(&["--disks", "1"]));
+}
+
+#[test]
 fn boto3_can_upload_in_parts() {
     run("multipart", &cluster(&[]));
 }
@@ -386,6 +396,14 @@ fn a_download_that_is_read_very_slowly_is_not_cut_off() {
 #[test]
 fn no_intruder_gets_in() {
     run("intruders", &cluster(&[]));
+}
+
+#[test]
+fn the_threat_model_is_right_about_what_is_left_open() {
+    run(
+        "left_open.LeftOpen",
+        &cluster(&["--disks", "1", "--disk-size", "256MiB", "--set", "s3.stall_timeout_s=600"]),
+    );
 }
 
 #[test]

@@ -24,6 +24,10 @@ const PROGRESS_BYTES: u64 = 64 * 1024;
 
 /// Every connection has a buffer of this size, so a head that fits into it costs nothing more.
 pub(super) const FREE_HEAD_BYTES: u64 = 8 * 1024;
+/// A parsed header takes about so much beside its text, however short that is.
+const HEADER_BYTES: u64 = 160;
+/// So many are part of what every connection costs.
+const FREE_HEADERS: usize = 100;
 
 const NOT_WAITING: u64 = u64::MAX;
 const NOT_BEGUN: u64 = u64::MAX;
@@ -142,11 +146,22 @@ impl Connection {
     pub(super) fn received(&self, bytes: usize) {
         self.moved(bytes);
         if !self.is_admitted.load(Relaxed) {
-            let head_bytes = self.head_bytes.load(Relaxed) + bytes as u64;
-            self.head_bytes.store(head_bytes, Relaxed);
-            self.longest_head_bytes
-                .store(self.longest_head_bytes.load(Relaxed).max(head_bytes), Relaxed);
+            self.grow_head(bytes as u64);
         }
+    }
+
+    /// Notes that the present request's head has come whole, with so many headers.
+    pub(crate) fn parsed(&self, headers: usize) {
+        if headers > FREE_HEADERS {
+            self.grow_head(headers as u64 * HEADER_BYTES);
+        }
+    }
+
+    fn grow_head(&self, bytes: u64) {
+        let head_bytes = self.head_bytes.load(Relaxed) + bytes;
+        self.head_bytes.store(head_bytes, Relaxed);
+        self.longest_head_bytes
+            .store(self.longest_head_bytes.load(Relaxed).max(head_bytes), Relaxed);
     }
 
     pub(super) fn moved(&self, bytes: usize) {

@@ -16,6 +16,7 @@ use super::operation::{Input, OPERATIONS, Operation, Target, selected_on};
 use super::query::{Query, is_header};
 use super::sigv2;
 use crate::checksum::Algorithm;
+use crate::lifecycle;
 use crate::metadata::USER_PREFIX;
 use crate::object_lock::{BYPASS, LEGAL_HOLD};
 use crate::text::{self, is_extension, is_significant};
@@ -189,6 +190,7 @@ fn always_holds(header: &str, value: &[u8]) -> bool {
         "x-amz-acl" => value.is_empty(),
         "x-amz-storage-class" => is_any(&["", "STANDARD"]),
         "x-amz-bucket-namespace" => is_any(&["global"]),
+        "x-amz-transition-default-minimum-object-size" => is_any(&[lifecycle::TRANSITION_MINIMUM]),
         BYPASS => !is_any(&["true"]),
         LEGAL_HOLD => is_any(&["OFF"]),
         "x-amz-bucket-object-lock-enabled" | "x-amz-server-side-encryption-bucket-key-enabled" => {

@@ -18,14 +18,12 @@ use time::{Date, Month, OffsetDateTime};
 use super::extras::must_be_signed;
 use super::query::Query;
 use super::{MAX_SKEW_S, MAX_VALIDITY_S};
+use crate::listener::MAX_HEADERS;
 use crate::signing::{Chain, SigningKey, signs, wrong_signature};
 use crate::text::{self, hex};
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const S3: &str = "s3";
-
-/// As many as a request may have.
-const MAX_SIGNED_HEADERS: usize = 100;
 
 /// The parameter that makes a URL a presigned one, and the others that go with it.
 pub const SIGNATURE: &str = "X-Amz-Signature";
@@ -161,8 +159,8 @@ impl<'a> Claim<'a> {
         // Each header must be hashed once at most, or a stranger could have us hash gigabytes.
         // Headers are looked up in any case of letters, so only one spelling is allowed.
         let signed: SmallVec<[_; 16]> =
-            self.signed_headers.split(';').take(MAX_SIGNED_HEADERS + 1).collect();
-        if signed.len() > MAX_SIGNED_HEADERS
+            self.signed_headers.split(';').take(MAX_HEADERS + 1).collect();
+        if signed.len() > MAX_HEADERS
             || !signed.is_sorted_by(|a, b| a < b)
             || self.signed_headers.bytes().any(|byte| byte.is_ascii_uppercase())
         {

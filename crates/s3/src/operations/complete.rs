@@ -22,6 +22,7 @@ use crate::guard::{BucketUrl, Permit};
 use crate::metadata::{Annex, ObjectRecord, PartRecord, Record};
 use crate::parts::Layout;
 use crate::text;
+use crate::xml_answer::echoed;
 
 /// A repeated completion looks for its object among so many of the newest versions of its key.
 pub const SEARCHED_VERSIONS: usize = 100;
@@ -72,7 +73,7 @@ impl Operations {
             expiration,
             location: request.extensions.get().map(|bucket: &BucketUrl| bucket.of(&input.key)),
             bucket: Some(input.bucket),
-            key: Some(input.key),
+            key: echoed(input.key),
             e_tag: Some(text::etag(&info.attributes)),
             version_id: id_of_written(info.version_id),
             checksum_type: checksum

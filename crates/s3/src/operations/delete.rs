@@ -22,6 +22,8 @@ use super::{Answer, Operations, permit};
 use crate::error::OrS3Error;
 use crate::guard::Permit;
 use crate::object_lock::bypass_in;
+use crate::text::encode_path;
+use crate::xml_answer::echoed;
 
 const MAX_KEYS_A_BATCH: usize = 1000;
 
@@ -72,7 +74,7 @@ impl Operations {
         }
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for ((_, outcome), object) in outcomes.into_iter().zip(batch.objects) {
-            let (key, version_id) = (Some(object.key), object.version_id);
+            let (key, version_id) = (echoed(object.key.clone()), object.version_id);
             match outcome {
                 Ok(_) if batch.quiet == Some(true) => {}
                 Ok(marker) => deleted.push(DeletedObject {
@@ -83,12 +85,13 @@ impl Operations {
                 }),
                 Err(error) => {
                     let code = Some(error.code().as_str().into());
-                    errors.push(Error {
-                        code,
-                        key,
-                        message: error.message().map(Into::into),
-                        version_id,
-                    });
+                    let mut message = error.message().map(String::from);
+                    if key.is_none() {
+                        let encoded = encode_path(object.key.as_bytes());
+                        *message.get_or_insert_default() +=
+                            &format!(" (the key, as in a URL: {encoded})");
+                    }
+                    errors.push(Error { code, key, message, version_id });
                 }
             }
         }

@@ -1,6 +1,6 @@
 //! Reading and changing a bucket's lifecycle rules, and telling clients when things will expire.
 
-use cairn_cluster::{ObjectInfo, UploadId};
+use cairn_cluster::{ObjectInfo, UploadId, key};
 use cairn_map::{Bucket, Day, Lifecycle, Setting};
 use hyper::HeaderMap;
 use s3s::dto::*;
@@ -24,7 +24,10 @@ impl Operations {
             ));
         }
         let rules = Some(rules.iter().map(lifecycle::to_xml).collect());
-        Ok(S3Response::new(GetBucketLifecycleConfigurationOutput { rules, ..Default::default() }))
+        Ok(S3Response::new(GetBucketLifecycleConfigurationOutput {
+            rules,
+            transition_default_minimum_object_size: Some(transition_minimum()),
+        }))
     }
 
     pub(super) async fn put_bucket_lifecycle_configuration(
@@ -33,7 +36,10 @@ impl Operations {
     ) -> Answer<PutBucketLifecycleConfigurationOutput> {
         let rules = request.input.lifecycle_configuration.map(|it| it.rules).unwrap_or_default();
         let rules = lifecycle::from_xml(rules)?;
-        self.configure(permit(&request.extensions), Setting::Lifecycle(rules)).await
+        self.configure::<()>(permit(&request.extensions), Setting::Lifecycle(rules)).await?;
+        Ok(S3Response::new(PutBucketLifecycleConfigurationOutput {
+            transition_default_minimum_object_size: Some(transition_minimum()),
+        }))
     }
 
     pub(super) async fn delete_bucket_lifecycle(
@@ -51,6 +57,7 @@ impl Operations {
         object: &ObjectInfo,
         tags: impl FnOnce() -> Option<Tags>,
     ) -> Option<String> {
+        key::check_mode(name.as_bytes(), bucket.settings.versioning).ok()?;
         let tags = std::cell::LazyCell::new(|| tags().unwrap_or_default().into_map());
         let rules = bucket.settings.lifecycle.rules_for(name.as_bytes()).filter(|it| {
             it.filter.admits_size(object.size_bytes)
@@ -80,6 +87,10 @@ impl Operations {
     fn day(&self) -> Day {
         self.coordinator.node().lifecycle_day()
     }
+}
+
+fn transition_minimum() -> TransitionDefaultMinimumObjectSize {
+    TransitionDefaultMinimumObjectSize::from_static(lifecycle::TRANSITION_MINIMUM)
 }
 
 pub(super) fn add_expiration(headers: &mut HeaderMap, expiration: Option<String>) {

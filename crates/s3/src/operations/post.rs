@@ -8,7 +8,7 @@ use super::Operations;
 use super::direct::ObjectRequest;
 use crate::guard::{BucketUrl, Success};
 use crate::text::{self, encode_component};
-use crate::xml_answer::xml_answer;
+use crate::xml_answer::{echoed, xml_answer};
 
 impl Operations {
     pub(super) async fn post_object(&self, request: ObjectRequest<'_>) -> S3Result<HttpResponse> {
@@ -31,10 +31,11 @@ impl Operations {
             }
             (None, Some("200")) => StatusCode::OK,
             (None, Some("201")) => {
-                let fields =
-                    [("Location", &*location), ("Bucket", bucket), ("Key", key), ("ETag", etag)];
                 response = xml_answer("PostResponse", |xml| {
-                    fields.into_iter().try_for_each(|(name, text)| xml.content(name, text))
+                    xml.content("Location", &location)?;
+                    xml.content("Bucket", bucket)?;
+                    echoed(key.into()).map_or(Ok(()), |key| xml.content("Key", &key))?;
+                    xml.content("ETag", etag)
                 });
                 StatusCode::CREATED
             }

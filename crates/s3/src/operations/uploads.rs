@@ -21,6 +21,7 @@ use crate::error::OrS3Error;
 use crate::metadata::{Annex, PartRecord, Record, UploadRecord};
 use crate::tags::Tags;
 use crate::text;
+use crate::xml_answer::echoed;
 
 pub const MAX_PARTS: u16 = 10_000;
 
@@ -99,7 +100,7 @@ impl Operations {
             abort_date,
             abort_rule_id,
             bucket: Some(input.bucket),
-            key: Some(input.key),
+            key: echoed(input.key),
             upload_id: Some(id.to_string()),
             checksum_algorithm,
             checksum_type,
@@ -154,7 +155,7 @@ impl Operations {
             abort_rule_id,
             parts: Some(parts.collect()),
             bucket: Some(input.bucket),
-            key: Some(input.key),
+            key: echoed(input.key),
             upload_id: Some(input.upload_id),
             part_number_marker: Some(after.into()),
             next_part_number_marker: Some(found.last().map_or(after, |(number, _)| *number).into()),
