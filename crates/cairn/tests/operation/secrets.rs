@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use cairn::{Done, READY_PATH, WHOLE_PATH};
+use cairn::{AdminClient, Done, READY_PATH, WHOLE_PATH};
 use cairn_net::{Client, Credentials, Lane, Message, Secret, Timing};
 
 use crate::harness::{Cluster, EtcdCluster, Load, Process, Signal, agent, body, cairn, eventually};
@@ -30,6 +30,23 @@ fn the_clusters_secret_is_changed_without_a_failed_request() {
     cluster.wait_for_complaint(2, READY_PATH, "no quorum");
     cluster.wait_for_complaint(0, WHOLE_PATH, "n3 does not answer");
     cluster.s3(2, "pass-0").get("key").unwrap_err();
+}
+
+#[test]
+fn a_node_that_restarts_with_a_new_admin_token_refuses_the_old_one() {
+    let mut cluster = Cluster::dev(&["--disks", "1"]);
+    let path = cluster.config_path(0);
+    let config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    let (old, new) = (cluster.manifest.admin_token.clone(), Secret::generate().to_hex());
+    fs::write(path.with_file_name(config["admin_token_file"].as_str().unwrap()), &new).unwrap();
+    cluster.end(0, Signal::TERM);
+    cluster.spawn(0, &[]);
+    let status = |token: &str| {
+        let client = AdminClient::new(&cluster.manifest.nodes[0].admin, token, None);
+        client.status().map(drop).map_err(|error| format!("{error:#}"))
+    };
+    eventually("the new token to work", || status(&new));
+    assert!(status(&old).unwrap_err().contains("token"));
 }
 
 #[tokio::test]
