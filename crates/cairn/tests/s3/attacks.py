@@ -435,7 +435,7 @@ class Attacks(BucketTest):
     def test_short_heads_have_hundreds_of_headers(self):
         head = Request("POST", NODE["s3"] + "/", b"body", {f"{number:x}": "" for number in range(700)}).head()
         self.hold(S3, 300, head)
-        self.wait_for("heads to be charged", lambda: evictions("s3", "heads") > 0)
+        self.wait_for("heads to be charged", lambda: evictions("s3", "head_bytes") > 0)
         self.assert_served()
 
     def test_connections_say_nothing(self):
