@@ -176,20 +176,23 @@ async fn converse(
         // A client that has finished sending still gets its answer, and a commit is never
         // dropped halfway because its client left. A write asks its `Sender` before it commits.
         .half_close(true);
-    let service = service_fn(|request: Request<Incoming>| async move {
+    let service = service_fn(|request: Request<Incoming>| {
+        // A head is charged when its connection waits, which may be before the answer is first polled.
         account.parsed(request.headers().len());
-        if !request.method().is_safe() {
-            peer.acknowledge();
+        async move {
+            if !request.method().is_safe() {
+                peer.acknowledge();
+            }
+            if awaits_continue_for_nothing(&request) {
+                peer.send_continue().await;
+            }
+            let mut response = handler.answer(request, account).await;
+            account.answered();
+            if account.should_close() {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(response)
         }
-        if awaits_continue_for_nothing(&request) {
-            peer.send_continue().await;
-        }
-        let mut response = handler.answer(request, account).await;
-        account.answered();
-        if account.should_close() {
-            response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        }
-        Ok::<_, Infallible>(response)
     });
     let mut connection = pin!(http.serve_connection(TokioIo::new(socket), service));
     tokio::select! {

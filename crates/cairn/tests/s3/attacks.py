@@ -433,9 +433,10 @@ class Attacks(BucketTest):
         self.assert_logged("s3 port is short of memory for heads, and closed")
 
     def test_short_heads_have_hundreds_of_headers(self):
-        head = Request("POST", NODE["s3"] + "/", b"body", {f"{number:x}": "" for number in range(700)}).head()
-        self.hold(S3, 300, head)
-        self.wait_for("heads to be charged", lambda: evictions("s3", "head_bytes") > 0)
+        form = Form(self.s3.generate_presigned_post(self.bucket, "key"))
+        form.headers |= {f"{number:x}": "" for number in range(700)}
+        self.hold(S3, 300, form.head())
+        self.wait_for("heads to be charged", lambda: metric("s3_head_bytes") > BUDGET_BYTES // 32)
         self.assert_served()
 
     def test_connections_say_nothing(self):
