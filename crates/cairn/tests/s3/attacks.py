@@ -432,6 +432,13 @@ class Attacks(BucketTest):
             self.assert_served()
         self.assert_logged("s3 port is short of memory for heads, and closed")
 
+    def test_short_heads_have_hundreds_of_headers(self):
+        form = Form(self.s3.generate_presigned_post(self.bucket, "key"))
+        form.headers |= {f"{number:x}": "" for number in range(700)}
+        self.hold(S3, 300, form.head())
+        self.wait_for("heads to be charged", lambda: metric("s3_head_bytes") > BUDGET_BYTES // 32)
+        self.assert_served()
+
     def test_connections_say_nothing(self):
         with self.within_budget():
             self.hold(S3, 8300, b"GET / HTTP/1.1\r\n")
