@@ -32,6 +32,7 @@ pub struct SimDisk {
     revision: u64,
     cache: WriteCache,
     unreadable_sectors: BTreeSet<u64>,
+    zeroed_reads: u64,
     in_flight: IndexMap<IoId, InFlight, FxBuildHasher>,
     by_age: BTreeMap<u64, IoId>,
     counters: Counters,
@@ -83,6 +84,7 @@ impl SimDisk {
             revision: 0,
             cache: WriteCache::default(),
             unreadable_sectors: BTreeSet::new(),
+            zeroed_reads: 0,
             in_flight: IndexMap::default(),
             by_age: BTreeMap::new(),
             counters: Counters::default(),
@@ -113,6 +115,11 @@ impl SimDisk {
     /// Applies to requests that complete from now on, and outlasts crashes.
     pub fn set_faults(&mut self, faults: Faults) {
         self.faults = faults;
+    }
+
+    /// The next so many `reads` give zeros, whatever the medium holds. This outlasts crashes too.
+    pub fn read_as_zeros(&mut self, reads: u64) {
+        self.zeroed_reads = reads;
     }
 
     /// What was last set.
@@ -272,6 +279,10 @@ impl SimDisk {
 
     fn read(&mut self, offset: u64, len: usize, fault: Option<Fault>) -> Result<Bytes, IoError> {
         self.counters.read_bytes += len as u64;
+        if self.zeroed_reads > 0 {
+            self.zeroed_reads -= 1;
+            return Ok(vec![0; len].into());
+        }
         if let Some(sector) = self.unreadable_sectors.range(self.sectors(offset, len)).next() {
             return Err(IoError(format!("sector {sector} is unreadable")));
         }

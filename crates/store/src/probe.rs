@@ -9,7 +9,8 @@ use cairn_disk::{Activity, Command, Completion, Device, Io, IoError, IoId, Prior
 use futures::StreamExt;
 use futures::channel::mpsc;
 
-use crate::OpenError;
+use crate::geometry::COPY_BYTES;
+use crate::{OpenError, superblock};
 
 /// How often anything is read before it is given up as damaged. Errors and flipped bits can pass.
 pub const ATTEMPTS: u8 = 3;
@@ -74,6 +75,18 @@ impl<'a> Probe<'a> {
         completion.expect("the sink lives as long as the probe").result
     }
 
+    /// Fails unless the superblock is still there. If reads before and after this agree, no single bad
+    /// spell of the whole drive has caused that.
+    pub async fn control(&mut self) -> Result<(), OpenError> {
+        for _ in 0..MOST_READINGS {
+            let copy = self.read(self.control_offset, COPY_BYTES).await;
+            if copy.is_ok_and(|it| superblock::is_start(&it)) {
+                return Ok(());
+            }
+        }
+        Err(unsteady(self.control_offset))
+    }
+
     /// Appends `len` bytes to `into`, with zeros for the sectors that cannot be read.
     pub async fn read_into(
         &mut self,
@@ -113,6 +126,9 @@ impl<'a> Probe<'a> {
     ) -> Result<(), OpenError> {
         let (mut last, mut times) = (Vec::new(), 0);
         for _ in 0..MOST_READINGS {
+            if times + 1 == ATTEMPTS {
+                self.control().await?;
+            }
             let mut bytes = Vec::new();
             self.read_into(&mut bytes, offset, len, sector_bytes).await?;
             (times, last) = (if bytes == last { times + 1 } else { 1 }, bytes);
@@ -121,6 +137,11 @@ impl<'a> Probe<'a> {
                 return Ok(());
             }
         }
-        Err(OpenError::Io(IoError(format!("the bytes at {offset} differ each time they are read"))))
+        Err(unsteady(offset))
     }
+}
+
+/// The error of a disk whose bytes at `offset` have changed by themselves.
+pub fn unsteady(offset: u64) -> OpenError {
+    OpenError::Io(IoError(format!("the bytes at {offset} differ from one read to the next")))
 }

@@ -231,3 +231,86 @@ fn gc_moves_the_blocks_beside_an_unreadable_sector() {
     assert_ne!(place(&disk), before);
     assert_eq!(readable_blocks(), readable);
 }
+
+/// Completes `before` requests well. The next `during` reads give zeros, as `work` goes on.
+fn with_a_spell_of_zeros<T>(
+    disk: &Fixture,
+    (before, during): (u64, u64),
+    work: impl Future<Output = T>,
+) -> T {
+    let mut work = std::pin::pin!(work);
+    let outcome = disk.rig.drive(&mut work, before).unwrap_or_else(|| {
+        disk.rig.disk().read_as_zeros(during);
+        disk.wait(work)
+    });
+    disk.rig.disk().read_as_zeros(0);
+    outcome
+}
+
+/// Spells that begin and end at every step.
+fn spells(steps: u64) -> impl Iterator<Item = (u64, u64)> {
+    (0..steps).flat_map(|before| (1..30).chain([u64::MAX]).map(move |during| (before, during)))
+}
+
+fn is_unharmed_by_zeros(work: impl AsyncFn(&Handle) -> Result<(), Error>) {
+    for spell in spells(4) {
+        let (mut disk, bytes) = with_an_object_to_move();
+        let outcome = with_a_spell_of_zeros(&disk, spell, work(&disk.store));
+        assert!(matches!(outcome, Ok(()) | Err(Error::Failed(_))), "{outcome:?} in {spell:?}");
+        disk.tick();
+        disk.restart(Crash::Power).unwrap();
+        assert!(!disk.stat("k").unwrap().unwrap().is_damaged(), "in {spell:?}");
+        assert!(disk.get("k") == Ok(Some(bytes)));
+    }
+}
+
+#[test]
+fn a_get_marks_nothing_as_damaged_while_the_drive_reads_as_zeros() {
+    is_unharmed_by_zeros(async |store| {
+        let span = Span { range: 0..3_000, metadata: false, priority: Priority::Foreground };
+        store.open(key("k")).await?.unwrap().read(span).await.map(drop)
+    });
+}
+
+#[test]
+fn a_scrub_marks_nothing_as_damaged_while_the_drive_reads_as_zeros() {
+    is_unharmed_by_zeros(async |store| store.scrub(u64::MAX).await.map(drop));
+}
+
+#[test]
+fn no_leaf_is_taken_for_lost_while_the_drive_reads_as_zeros() {
+    for spell in spells(1) {
+        let config = Config { index_cache_bytes: 0, ..Config::default() };
+        let mut disk = Fixture::with(Geometry::tiny(32), config, 0);
+        disk.put("k", 1, &body(0, 900)).unwrap();
+        disk.restart(Crash::Power).unwrap();
+        disk.settle();
+        match with_a_spell_of_zeros(&disk, spell, disk.store.stat(key("k"))) {
+            Ok(found) => assert!(found.is_some() && spell.1 < u64::MAX, "in {spell:?}"),
+            Err(error) => assert!(matches!(error, Error::Failed(_)), "{error} in {spell:?}"),
+        }
+    }
+}
+
+#[test]
+fn recovery_takes_a_spell_of_zeros_neither_for_damage_nor_for_the_end_of_the_log() {
+    let mut disk = Fixture::new(32);
+    (0..3).for_each(|n| assert_eq!(disk.put(n, 1, &body(n, 5_000)), Ok(Written::Applied)));
+    let image = disk.rig.disk().snapshot();
+    let mut wrong = std::collections::BTreeSet::new();
+    for spell in spells(30) {
+        disk.rig.crash(Crash::Power);
+        disk.rig.disk().roll_back(image.clone());
+        let opening = Handle::start(disk.rig.device(), Start::Existing, Config::default(), 0, drop);
+        match with_a_spell_of_zeros(&disk, spell, opening) {
+            Ok(_) | Err(OpenError::Io(_)) => {}
+            // It has given nothing but zeros.
+            Err(OpenError::Blank) if spell.0 == 0 => {}
+            Err(error) => _ = wrong.insert(error.to_string()),
+        }
+        if disk.restart(Crash::Power).unwrap().flush_count != 3 {
+            wrong.insert("the log is cut".into());
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:?}");
+}

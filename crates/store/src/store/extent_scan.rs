@@ -3,8 +3,8 @@
 //!
 //! A block that cannot be read is moved as zeros, and its extent reset. So after each failed read
 //! comes a *control read* elsewhere. If those fail too, the fault is not the chunk's, and the store
-//! stops rather than destroy everything that it scans. Garbage collection makes one after each wrong
-//! read too, and holds nothing against a block unless that one verifies.
+//! stops rather than destroy everything that it scans. One follows each wrong read of a block too.
+//! Garbage collection holds nothing against the block unless that one verifies, and otherwise waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -196,13 +196,10 @@ impl Store {
                 stretch.iter_mut().for_each(|it| it.take_stretch(sectors, &geometry));
                 !has_answered
             }
-            (Target::Block(nth), None) => {
-                let has_verified = stretch[nth].take_block(sectors, &geometry);
-                !has_answered || (!has_verified && purpose == Purpose::Gc)
-            }
+            (Target::Block(nth), None) => !stretch[nth].take_block(sectors, &geometry),
+            (_, Some(_)) if purpose == Purpose::Scrub => sectors.is_none(),
             (_, Some(copy)) => {
                 let has_verified = sectors.is_some_and(|it| Superblock::decode(&it.bytes).is_ok());
-                // Wrong answers do not stop the store: a drive that gives zeros would reopen as blank.
                 let is_over = has_verified || (has_answered && copy + 1 == Superblock::COPIES);
                 if let (true, Target::Block(nth)) = (is_over, target) {
                     stretch[nth].take_control(has_verified.then_some(copy));

@@ -8,3 +8,4 @@ pub mod regained_votes;
 pub mod roll_backs;
 pub mod scrubs;
 pub mod unreadable_disks;
+pub mod zeros;
