@@ -137,7 +137,7 @@ impl Coordinator {
             };
             let extension = record.lock().into();
             let undated = Attributes { etag, parts: count, extension, ..Attributes::default() };
-            let attributes = self.attributes_of_claim(&key, version_id, undated, dating).await;
+            let attributes = self.attributes_of_claim(&key, version_id, undated, dating).await?;
             let write = Some(Write {
                 id: version_id,
                 version,

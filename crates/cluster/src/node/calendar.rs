@@ -115,7 +115,7 @@ impl TimeCount {
     }
 }
 
-/// The trusted time, as it was last read with no leap back.
+/// A time that was once trusted, as of when the clocks last bore it out.
 #[derive(Debug, Clone, Copy)]
 struct Anchor {
     time_ms: u64,
@@ -124,14 +124,14 @@ struct Anchor {
 }
 
 impl Anchor {
-    fn new(count: TimeCount, now: Instant, wait: Duration) -> Self {
-        Self { time_ms: count.trusted_ms, read_at: now, lapses_at: now + wait }
+    fn new(time_ms: u64, now: Instant, wait: Duration) -> Self {
+        Self { time_ms, read_at: now, lapses_at: now + wait }
     }
 
-    /// What it makes the time `now`, if clocks that show `shown_ms` have leapt back from that.
-    fn overrule(self, shown_ms: u64, now: Instant) -> Option<u64> {
+    /// What it makes the time `now`, unless it has lapsed.
+    fn time_ms(self, now: Instant) -> Option<u64> {
         let time_ms = self.time_ms.saturating_add((now - self.read_at).as_millis() as u64);
-        (now < self.lapses_at && shown_ms.saturating_add(MAX_LEAD_MS) < time_ms).then_some(time_ms)
+        (now < self.lapses_at).then_some(time_ms)
     }
 }
 
@@ -182,7 +182,11 @@ impl Node {
     }
 
     fn before_leap_back_ms(&self, shown_ms: u64) -> Option<u64> {
-        self.calendar.anchor.lock().and_then(|it| it.overrule(shown_ms, self.now()))
+        self.anchored_ms().filter(|&it| shown_ms.saturating_add(MAX_LEAD_MS) < it)
+    }
+
+    fn anchored_ms(&self) -> Option<u64> {
+        self.calendar.anchor.lock().and_then(|it| it.time_ms(self.now()))
     }
 
     /// The count as of now. A new node has none until it has read the clocks.
@@ -194,7 +198,8 @@ impl Node {
     pub(crate) fn resume_time_count(&self, saved: Option<TimeCount>) {
         let now = self.whole_ms();
         *self.calendar.count.lock() = saved.map(|it| (it, now));
-        *self.calendar.anchor.lock() = saved.map(|it| Anchor::new(it, now, self.config.leap_wait));
+        *self.calendar.anchor.lock() =
+            saved.map(|it| Anchor::new(it.trusted_ms, now, self.config.leap_wait));
     }
 
     /// The latest time that this node would believe.
@@ -227,8 +232,11 @@ impl Node {
         if count.leap.is_some() && !had_leapt {
             tracing::warn!(path = "clocks-leapt", "{LEAP_WARNING}");
         }
-        if self.before_leap_back_ms(count.trusted_ms).is_none() {
-            *self.calendar.anchor.lock() = Some(Anchor::new(count, now, wait));
+        if self.before_leap_back_ms(time.earliest_ms).is_none() {
+            // The count stays behind for a day after clocks have returned from a leap back.
+            let kept_ms = self.anchored_ms().unwrap_or(0).min(time.earliest_ms);
+            *self.calendar.anchor.lock() =
+                Some(Anchor::new(kept_ms.max(count.trusted_ms), now, wait));
         }
         kept.insert((count, now)).0
     }

@@ -14,6 +14,7 @@ use cairn_store::{Attributes, Key};
 use crate::coordinator::claim::Proposer;
 use crate::coordinator::completion::unconditional;
 use crate::coordinator::conditional::next_step;
+use crate::coordinator::dating::Dated;
 use crate::coordinator::get::{Subject, shown};
 use crate::coordinator::tags::propose;
 use crate::extension::ObjectExtension;
@@ -36,18 +37,33 @@ impl Coordinator {
     ///
     /// It comes after the write has found its place. This node's map then has the epoch of that, and
     /// so every change of the default that was acknowledged before the write began.
+    ///
+    /// It fails if the date is contested. The other clocks may have gone wrong or been put right, and a
+    /// retention must end neither early nor years late, as nobody may be able to shorten it.
     pub(in crate::coordinator) fn retain_by_default(
         &self,
         key: &Key,
         id: VersionId,
-        dated: Attributes,
-    ) -> Attributes {
+        Dated { attributes: dated, is_contested }: Dated,
+    ) -> Result<Attributes, Error> {
         let default =
             || self.node.peek_map().bucket(key::bucket_of(key)?)?.settings.lock?.default_retention;
-        let Some(default) = (id != VersionId::Null).then(default).flatten() else { return dated };
+        let Some(default) = (id != VersionId::Null).then(default).flatten() else {
+            return Ok(dated);
+        };
         let mut lock = ObjectLock::from(&dated);
+        if is_contested && lock.retention.is_none() {
+            if self.may_complain() {
+                tracing::warn!(
+                    path = "retention-contested",
+                    "most clocks have gone back and this node's has not, so it refuses writes that \
+                     need a default retention; put the wrong clocks right"
+                );
+            }
+            return Err(Error::Unavailable);
+        }
         lock.retention.get_or_insert_with(|| Retention::by_default(default, dated.modified_ms));
-        Attributes { extension: lock.into(), ..dated }
+        Ok(Attributes { extension: lock.into(), ..dated })
     }
 
     /// Writes a version again with another lock, and gives what it wrote. All else of it stays.

@@ -204,10 +204,10 @@ async fn an_upload_stays(stage: Stage, right: Option<NodeId>) -> Played {
     is_kept("an upload", added != Err(Error::NoSuchUpload)).and(demand(added, Ok(())))
 }
 
-async fn a_default_lock_stays(stage: Stage, right: Option<NodeId>) -> Played {
+async fn a_default_lock_stays(stage: Stage) -> Played {
     let client = stage.client(WRITER);
     client.lock_bucket(Some(365)).await.expect("all is well");
-    while_behind(&stage, right, async || client.put("new", 200).await.expect("all is well")).await;
+    while_behind(&stage, None, async || client.put("new", 200).await.expect("all is well")).await;
     is_still_locked(&stage, "new", client.known_ids("new").pop().expect("it was told")).await
 }
 
@@ -230,13 +230,42 @@ fn a_new_upload_stays_though_most_clocks_leap_back() {
 }
 
 #[test]
-fn a_default_lock_stays_though_most_clocks_leap_back() {
-    holds_with(with_long_days, enabled(async |it| a_default_lock_stays(it, Some(WRITER)).await));
+fn no_default_lock_is_given_while_most_clocks_have_leapt_back() {
+    let scene = async |stage: Stage| {
+        let client = stage.client(WRITER);
+        client.lock_bucket(Some(1)).await.expect("all is well");
+        let put = while_behind(&stage, Some(WRITER), async || client.put("new", 200).await).await;
+        demand((put, client.get("new").await), (Err(Error::Unavailable), Ok(None)))?;
+        is_locked_for_a_day(&stage).await
+    };
+    holds_with(with_long_days, enabled(scene));
 }
 
 #[test]
 fn the_trash_stays_though_most_clocks_leap_back() {
     holds_with(with_long_days, enabled(async |it| the_trash_stays(it, Some(WRITER)).await));
+}
+
+/// The count takes each return for a leap ahead, and so stays behind all the while.
+#[test]
+fn new_objects_and_uploads_stay_though_leaps_back_recur_for_over_a_day() {
+    for is_upload in [false, true] {
+        let scene = async move |stage: Stage| {
+            sleep(ms(2000)).await;
+            for _ in 0..2 {
+                set_all_clocks(&stage, -2 * YEAR_MS);
+                stage.set_wall_error_ms(WRITER, 0);
+                sleep(ms(2000)).await;
+                set_all_clocks(&stage, 0);
+                sleep(LONG_DAY / 2).await;
+            }
+            match is_upload {
+                true => an_upload_stays(stage, Some(WRITER)).await,
+                false => an_object_stays(stage, Some(WRITER)).await,
+            }
+        };
+        holds_with(with_long_days, enabled(scene));
+    }
 }
 
 #[test]
@@ -254,7 +283,7 @@ fn known_issue_all_clocks_leap_back_and_end_a_new_upload() {
 #[test]
 #[should_panic(expected = "all say: a locked version is destroyed early")]
 fn known_issue_all_clocks_leap_back_and_shorten_a_default_lock() {
-    holds_with(with_long_days, enabled(async |it| a_default_lock_stays(it, None).await));
+    holds_with(with_long_days, enabled(a_default_lock_stays));
 }
 
 #[test]
@@ -268,21 +297,77 @@ fn a_node_with_a_right_clock_gives_right_dates_when_the_others_go_back() {
     for (before_ms, after_ms, restarts) in [(YEAR_MS, 0, false), (0, -YEAR_MS, true)] {
         let scene = async move |stage: Stage| {
             let client = stage.client(WRITER);
-            client.lock_bucket(Some(1)).await.expect("all is well");
             set_all_clocks(&stage, before_ms);
             sleep(LONG_DAY * 3 / 2).await;
             stage.machines().iter().filter(|_| restarts).for_each(|it| stage.restart(it.id));
             set_all_clocks(&stage, after_ms);
             stage.set_wall_error_ms(WRITER, 0);
             sleep(LONG_DAY / 2).await;
-            let id = stage.add().await.id;
-            let refusal = client.delete_version(KEY, id).await;
-            let Err(Error::Locked(Protection::Retention(lock))) = refusal else {
-                return Err(Violation(format!("a delete gives {refusal:?}")));
-            };
-            let due_ms = SimRuntime::right_ms() + Day::REAL.0.as_millis() as u64;
-            demand(lock.until_ms.abs_diff(due_ms) / 60_000, 0)
+            is_dated_rightly(&stage).await?;
+            client.lock_bucket(Some(1)).await.expect("all is well");
+            match after_ms {
+                0 => is_locked_for_a_day(&stage).await,
+                _ => demand(client.put(KEY, 200).await, Err(Error::Unavailable)),
+            }
         };
         holds_with(with_long_days, enabled(scene));
     }
+}
+
+/// All clocks have long been a year ahead, and all but that of the writer are put right.
+async fn leave_one_clock_ahead(stage: &Stage) {
+    set_all_clocks(stage, YEAR_MS);
+    sleep(LONG_DAY * 3 / 2).await;
+    set_all_clocks(stage, 0);
+    stage.set_wall_error_ms(WRITER, YEAR_MS);
+    sleep(ms(2000)).await;
+}
+
+#[test]
+fn the_last_wrong_clock_locks_no_version_for_too_long() {
+    let scene = async |stage: Stage| {
+        let client = stage.client(WRITER);
+        client.lock_bucket(Some(1)).await.expect("all is well");
+        leave_one_clock_ahead(&stage).await;
+        let before = stage.listed().await;
+        demand(client.put(KEY, 200).await, Err(Error::Unavailable))?;
+        demand(client.put_if(KEY, 200, stage.unchanged().await).await, Err(Error::Unavailable))?;
+        let mut upload = client.create_upload(KEY, 40).await.expect("all is well");
+        client.put_part(&mut upload, 40).await.expect("all is well");
+        demand(client.complete(upload).await, Err(Error::Unavailable))?;
+        demand(stage.listed().await, before)?;
+        stage.set_wall_error_ms(WRITER, 0);
+        is_locked_for_a_day(&stage).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+async fn is_locked_for_a_day(stage: &Stage) -> Played {
+    let refusal = stage.client(WRITER).delete_version(KEY, stage.add().await.id).await;
+    let Err(Error::Locked(Protection::Retention(lock))) = refusal else {
+        return Err(Violation(format!("a delete gives {refusal:?}")));
+    };
+    let due_ms = SimRuntime::right_ms() + Day::REAL.0.as_millis() as u64;
+    demand(lock.until_ms.abs_diff(due_ms) / 60_000, 0)
+}
+
+async fn is_dated_rightly(stage: &Stage) -> Played {
+    let (id, due_ms) = (stage.add().await.id, SimRuntime::right_ms());
+    let date_ms = [A, B].into_iter().find_map(|node| {
+        let held = stage.machine(node).drives()[0].contents().autopsy();
+        let (_, stat) = held.entries.iter().find(|(it, _)| key::version_id(it) == id)?;
+        Some(stat.object?.attributes.modified_ms)
+    });
+    let is_right = date_ms.expect("two have flushed it").abs_diff(due_ms) < 60_000;
+    is_right.then_some(()).ok_or_else(|| Violation("a put has a wrong date".into()))
+}
+
+#[test]
+#[should_panic(expected = "all say: a put has a wrong date")]
+fn known_issue_the_last_wrong_clock_dates_a_put() {
+    let scene = async |stage: Stage| {
+        leave_one_clock_ahead(&stage).await;
+        is_dated_rightly(&stage).await
+    };
+    holds_with(with_long_days, enabled(scene));
 }
