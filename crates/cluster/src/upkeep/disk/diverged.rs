@@ -6,21 +6,24 @@
 //! A disk has no timeline if an earlier release wrote it, or if part of its index is lost. It then takes
 //! that of a history which came through its last epoch. If the map knows of none, the disk has diverged.
 //! One of an earlier release can then be admitted on [an operator's word](Map::presumed_timeline).
+//!
+//! With no rebuild, only its writes can show that such a disk is of a history that the registry has lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_map::{
     Branch, Change, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
     Rule, Timeline,
 };
-use cairn_store::{Error, Handle, Key};
+use cairn_store::{Error, Handle, Key, Stat};
 
 use super::open::{DiskOpener, OpenFailure, unratified};
 use crate::floors::whole_of;
-use crate::key;
+use crate::key::{self, Kind};
+use crate::message::{Answer, Question};
 use crate::recovery::{DiskVow, FloorNotes};
 use crate::upkeep::Host;
-use crate::upkeep::anti_entropy::PAGE_ENTRIES;
+use crate::upkeep::anti_entropy::{PAGE_ENTRIES, is_there, live_members};
 
 /// A disk that has diverged, and has put its partitions in doubt.
 pub(super) struct Divergence {
@@ -46,6 +49,7 @@ enum Cause {
     MissedRollCall,
     EarlierRelease,
     LostTimeline,
+    OutranksLaterWrite,
 }
 
 /// `None` if what was to be read may have been in a lost leaf of the index.
@@ -79,17 +83,20 @@ impl DiskOpener<'_> {
     }
 
     /// Has a rebuilt `map` admit the history of the disk with that `label`, which ends at `last`, unless
-    /// it has diverged.
+    /// it has diverged. Its stamp has seen `stamped`.
     pub(super) async fn admit_history(
         &self,
         label: DiskId,
         store: &Handle,
-        last: Landmark,
+        (stamped, last): (Option<Landmark>, Landmark),
         map: &Map,
     ) -> Result<Option<Divergence>, OpenFailure> {
         let (host, rebuilt_at) = (self.host, map.rebuilt_at());
-        if last.epoch >= rebuilt_at || !map.obeys(Rule::OneHistory) {
+        if !map.obeys(Rule::OneHistory) {
             return Ok(None);
+        } else if last.epoch >= rebuilt_at {
+            let since = stamped.map_or(Epoch(0), |it| it.epoch);
+            return self.admit_unnoted_writes(label, store, (since, last), map).await;
         }
         let own = unless_lost(DiskVow::timeline(store).await)?;
         let is_an_earlier_releases = matches!(own, Some(None));
@@ -130,6 +137,33 @@ impl DiskOpener<'_> {
         let verdict = Verdict { rebuilt_at, is_late: cause == Cause::MissedRollCall };
         let advice = self.advice(label, cause, map);
         Ok(Some(Divergence { advice, may_be_replaced: is_given_up, verdict }))
+    }
+
+    /// A disk's history has no digest if it ends in writes that no note covers. The registry may then have
+    /// gone back with its memory to some epoch `since` the last note, and used theirs again.
+    async fn admit_unnoted_writes(
+        &self,
+        label: DiskId,
+        store: &Handle,
+        (since, last): (Epoch, Landmark),
+        map: &Map,
+    ) -> Result<Option<Divergence>, OpenFailure> {
+        let (disk, host) = ((label, last.epoch), self.host);
+        let is_of_this_history = last != Landmark::from_bits(last.epoch, 0)
+            || map.disk(label).is_some_and(|it| it.stopped.is_some());
+        let was_told = map.has_diverged(disk);
+        if is_of_this_history
+            || !(was_told || outranks_a_later_write(host, label, store, since, map).await?)
+        {
+            return Ok(None);
+        }
+        self.cast_doubt(disk, last_written(host, store, None, map).await?, map).await?;
+        tracing::warn!(path = "disk-diverged", "{label} has served in another history");
+        Ok(Some(Divergence {
+            advice: self.advice(label, Cause::OutranksLaterWrite, map),
+            may_be_replaced: was_told && self.member(label, map).is_none(),
+            verdict: Verdict { rebuilt_at: map.rebuilt_at(), is_late: false },
+        }))
     }
 
     /// The disk, if `map` counts on the one that is here.
@@ -200,7 +234,7 @@ impl DiskOpener<'_> {
                          `cairn admin never-restored true`, restart each node with such a disk, and \
                          then run `cairn admin accept-survivors`"
                     }
-                    Cause::LostTimeline => "",
+                    Cause::LostTimeline | Cause::OutranksLaterWrite => "",
                 };
                 format!(
                     "{what}. Then run `cairn admin declare-lost {node} {number}`, {end}{instead}"
@@ -220,6 +254,56 @@ impl Host {
                 .map(|it| it.1)
         })
     }
+}
+
+/// Whether the disk with that `label` alone has a write from after `since` which beats a member's by its
+/// epoch, and loses by its counter. In one history, a write's counter is above that of every acknowledged
+/// write before it. Members that do not answer are not waited for, as they may be opening too.
+async fn outranks_a_later_write(
+    host: &Host,
+    label: DiskId,
+    store: &Handle,
+    since: Epoch,
+    map: &Map,
+) -> Result<bool, Error> {
+    let (mut next, mut unasked) = (Some(Key::new()), BTreeSet::from([label]));
+    while let Some(start) = next {
+        let page = store.scan_readable(start, None, PAGE_ENTRIES).await?;
+        let mut by_member = BTreeMap::<_, Vec<_>>::new();
+        for (key, Stat { version, .. }) in &page.entries {
+            // A conditional write over nothing has reserved no counter.
+            if let Some(id) = key::partition(map, key)
+                && Kind::Object.is_kind_of(key)
+                && version.epoch > since.0
+                && version.counter > 0
+            {
+                let members = live_members(map, id).into_iter().filter(|&it| is_there(map, id, it));
+                members.for_each(|it| by_member.entry(it).or_default().push((key, *version)));
+            }
+        }
+        by_member.retain(|it, _| !unasked.contains(it));
+        let (mut outranking, mut shared) = (BTreeSet::new(), BTreeSet::new());
+        for (disk, entries) in by_member {
+            let keys = entries.iter().map(|it| it.0.clone()).collect();
+            let answer = host.ask(map.seated(disk).node, Question::LookUp { disk, keys }).await;
+            let Some(Answer::Stats(stats)) = answer else {
+                unasked.insert(disk);
+                continue;
+            };
+            for ((key, ours), theirs) in entries.into_iter().zip(stats) {
+                match theirs.map(|it| it.version) {
+                    Some(theirs) if theirs >= ours => _ = shared.insert(key),
+                    Some(theirs) if theirs.counter > ours.counter => _ = outranking.insert(key),
+                    _ => {}
+                }
+            }
+        }
+        if !outranking.is_subset(&shared) {
+            return Ok(true);
+        }
+        next = page.next;
+    }
+    Ok(false)
 }
 
 /// For each partition that `store` has anything of, the last epoch of its own `timeline` in which that

@@ -758,28 +758,50 @@ fn diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_wa
 
 /// An earlier release noted no epoch for a put that reached every member, so A's notes are put back to
 /// before it. The restored registry then uses the put's epoch again, and is never rebuilt.
+async fn put_again_while_a_has_no_timeline(stage: &Stage) -> Result<Value, Violation> {
+    let backup = Backup::with_drives_of(stage, &[B, C]).await;
+    let landmark = backup.registry.head().expect("it has a log").into();
+    pass_epochs(stage, 50);
+    stage.raise_the_floor().await?;
+    stage.put().await?;
+    let quiet = stage.isolate(A);
+    sleep(ms(1000)).await;
+    put_notes_back(stage, A, landmark).await;
+    forget_timeline(stage, A).await;
+    drop(quiet);
+
+    let with_memory = backup.registry.clone();
+    backup.restore(stage);
+    stage.registry.turn_back(with_memory);
+    start(stage, [B, C, WRITER, READER]);
+    let later = put_at_once(stage).await?;
+    pass_epochs(stage, 100);
+    Ok(later)
+}
+
+#[test]
+fn a_disk_with_no_timeline_undoes_no_put_if_the_registry_went_back_with_its_memory() {
+    holds_uncached(async |stage| {
+        let later = put_again_while_a_has_no_timeline(&stage).await?;
+        let before = exported(&stage, A);
+        stage.machine(A).start();
+        expect_to_stay(&stage, later).await?;
+        expect_divergence(&stage, &[A]).await?;
+        assert_eq!(exported(&stage, A), before);
+        give_up_the_diverged(&stage).await?;
+        expect_service(&stage, later).await
+    });
+}
+
 #[test]
 #[should_panic(expected = "all say: the cluster went back on a later put")]
-fn known_issue_a_disk_with_no_timeline_undoes_a_put_if_the_registry_went_back_with_its_memory() {
+fn known_issue_a_disk_with_no_timeline_undoes_a_put_if_it_opens_while_its_peers_are_away() {
     holds_uncached(async |stage| {
-        let backup = Backup::with_drives_of(&stage, &[B, C]).await;
-        let landmark = backup.registry.head().expect("it has a log").into();
-        pass_epochs(&stage, 50);
-        stage.raise_the_floor().await?;
-        stage.put().await?;
-        let quiet = stage.isolate(A);
-        sleep(ms(1000)).await;
-        put_notes_back(&stage, A, landmark).await;
-        forget_timeline(&stage, A).await;
-        drop(quiet);
-
-        let with_memory = backup.registry.clone();
-        backup.restore(&stage);
-        stage.registry.turn_back(with_memory);
-        start(&stage, [B, C, WRITER, READER]);
-        let later = put_at_once(&stage).await?;
-        pass_epochs(&stage, 100);
+        let later = put_again_while_a_has_no_timeline(&stage).await?;
+        let apart = stage.cut(A, [B, C]);
         stage.machine(A).start();
+        until("A serves", || serves(&stage, A)).await?;
+        drop(apart);
         expect_to_stay(&stage, later).await
     });
 }
