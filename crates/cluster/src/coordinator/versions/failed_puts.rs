@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use cairn_map::Rule;
+use cairn_map::{DiskId, Rule};
 use cairn_store::{Key, Stat};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -75,10 +75,13 @@ impl Coordinator {
     ///
     /// Any entry that was born later shows that, but for a plain put of a version with an id. A plain put
     /// of the null version may have replaced such an entry.
+    ///
+    /// That there is none takes two voters, or the word of the marks, or of `all_that_are_left`.
     pub(crate) async fn is_passed_over(
         self: &Arc<Self>,
         register: &Key,
         ours: Stat,
+        all_that_are_left: Option<&[DiskId]>,
     ) -> Result<bool, Refusal> {
         let (route, null) = (self.node.route(register)?, key::null_of(register));
         let is_versioned = route.versioning.has_versions() && key::is_written_by_claims(register);
@@ -103,6 +106,7 @@ impl Coordinator {
         }
         let heard = Vec::from_iter(seats.iter().map(|&seat| route.disks[seat].disk));
         let is_sure = is_found
+            || all_that_are_left.is_some_and(|all| all.iter().all(|it| heard.contains(it)))
             || route.is_read_quorum(|seat| seats.contains(&seat))
             || (!has_voters && self.node.peek_map().have_every_write(route.partition, &heard));
         is_sure.then_some(is_found).ok_or(Refusal::Unreachable)

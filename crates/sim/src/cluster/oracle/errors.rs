@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use cairn_cluster::Operation;
 use cairn_cluster::key::{self, Kind};
+use cairn_cluster::{Operation, VersionId};
 use cairn_map::{Bucket, Change, Disk, Epoch, Map, Partition, PartitionId};
 use cairn_store::{Birth, Key, Stat, Version};
 
@@ -209,13 +209,42 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     let excuse = if live.is_some() { Excuse::DisputedAcrossHistories } else { Excuse::Disputed };
     let has_cause = world.registry.revisions().iter().any(is_cause)
         || (live.is_none() && has_floor_fallen_from_above(world, key, disputed));
+    let has_failed = live.is_none() && acknowledged.is_none_or(|it| it.version < disputed);
     let excuse = match has_cause {
         true => Some(excuse),
+        false if has_failed && was_passed_over_unprovably(world, key, disputed) => {
+            Some(Excuse::DisputedFailedPut)
+        }
         false => (may_have_been_given_up(world, key, disputed)
             && acknowledged.is_none_or(|it| may_be_gone(world, key, it.version)))
         .then_some(Excuse::DisputedAfterAcceptance),
     };
     excuse.map(Excuse::invoke).is_some()
+}
+
+/// Whether a claim on another version of its name came after `version` of `register`, and fewer than two
+/// members had a vote at some time after that claim.
+fn was_passed_over_unprovably(world: &World, register: &Key, version: Version) -> bool {
+    let lacks_voters = |map: &Map| {
+        let members = key::partition(map, register).and_then(|id| map.members(id));
+        members.is_some_and(|it| it.disks.iter().filter(|it| it.votes).count() < 2)
+    };
+    let revisions = world.registry.revisions();
+    let last = revisions.iter().filter(|it| lacks_voters(&it.map)).map(|it| it.map.epoch().0).max();
+    let is_version = |key: &Key| {
+        key::Parsed::of(key).is_some_and(|it| matches!(it.kind, Kind::Object | Kind::Version))
+    };
+    let is_claim = |(other, Stat { version: theirs, .. }): (&Key, &Stat)| {
+        is_version(other)
+            && other != register
+            && key::null_of(other) == key::null_of(register)
+            && !matches!(key::version_id(other), VersionId::Own(it) if it.step == 0 && theirs.step == 0)
+            && version.born_in() < theirs.born_in()
+            && Some(theirs.born_in()) < last
+    };
+    let has_had_one =
+        |it: Drive| it.past().iter().any(|it| it.autopsy().entries.iter().any(is_claim));
+    is_version(register) && world.machines().iter().flat_map(|it| it.drives()).any(has_had_one)
 }
 
 /// Whether a floor had passed `version`, and then fell for want of a member that had settled it.

@@ -63,11 +63,13 @@ pub enum Excuse {
     DisputedAcrossHistories,
     /// A value is disputed that was born before an accepted doubt, and was below a later floor.
     DisputedAfterAcceptance,
+    /// A put is disputed that was never acknowledged, and that came before a claim on its name.
+    DisputedFailedPut,
 }
 
 impl Excuse {
     /// Every one.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::LostWithoutRecord,
         Self::GivenUp,
         Self::TurnedBack,
@@ -78,6 +80,7 @@ impl Excuse {
         Self::Disputed,
         Self::DisputedAcrossHistories,
         Self::DisputedAfterAcceptance,
+        Self::DisputedFailedPut,
     ];
 
     /// Counts the runs that would have failed without it.
@@ -92,6 +95,7 @@ impl Excuse {
             Self::Diverged => "runs excused for an error: two histories had taken writes",
             Self::Disputed => "runs excused for an error: a dead value was disputed",
             Self::DisputedAcrossHistories => "runs excused for an error: a live value was disputed",
+            Self::DisputedFailedPut => "runs excused for an error: a failed put was disputed",
             Self::DisputedAfterAcceptance => {
                 "runs excused for an error: a value may have been given up"
             }

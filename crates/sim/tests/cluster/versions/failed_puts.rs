@@ -54,19 +54,29 @@ fn a_former_member_does_not_bring_a_failed_put_whose_retry_has_been_erased() {
     });
 }
 
+type Current = Result<Option<Value>, Error>;
+
+async fn put_conditionally(stage: &Stage) -> Current {
+    let put = stage.client(READER).put_if(KEY, 300, stage.unchanged().await).await;
+    Ok(Some(put.expect("all members are well")))
+}
+
 /// A returns with a failed put when only B votes: C has been rolled back, and D has crashed.
-async fn hand_over_to_one_voter(stage: &Stage, voter_is_behind: bool) -> Played {
+async fn hand_over_to_one_voter(
+    stage: &Stage,
+    voter_is_behind: bool,
+    claim: impl AsyncFn(&Stage) -> Current,
+) -> Result<Current, cairn_sim::Violation> {
     stage.add_newcomer().await?;
     let image = stage.snapshot(C);
     drop(stage.fail_put([B, C]).await);
     let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
     stage.give_up(A).await?;
     until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
-    let later = stage.client(READER).put_if(KEY, 300, stage.unchanged().await).await;
+    let current = claim(stage).await;
     let no_rounds = [B, C, D].map(|node| stage.hold_rounds(node));
     if voter_is_behind {
-        let _cut = stage.cut(WRITER, [B]);
-        stage.client(WRITER).put("another", 100).await.expect("two members are well");
+        leave_b_behind(stage).await;
     }
     stage.bring_back(C, image);
     stage.restart(D);
@@ -75,18 +85,76 @@ async fn hand_over_to_one_voter(stage: &Stage, voter_is_behind: bool) -> Played 
     sleep(ms(3000)).await;
     no_rounds.into_iter().for_each(|it| it.release());
     stage.probe().await;
-    stage.until_current(Ok(Some(later.expect("all members are well")))).await
+    Ok(current)
+}
+
+async fn leave_b_behind(stage: &Stage) {
+    let _cut = stage.cut(WRITER, [B]);
+    stage.client(WRITER).put("another", 100).await.expect("two members are well");
+}
+
+/// [`KEY`] must give errors until its disputed version is deleted, and then be as it was `before`.
+async fn settle_the_dispute(stage: &Stage, before: Current) -> Played {
+    stage.until_current(Err(Error::PossiblyStale)).await?;
+    stage.until_whole().await?;
+    let store = stage.machine(B).drives()[0].contents().autopsy();
+    let disputed = store.entries.iter().find(|(_, it)| it.version.is_disputed());
+    stage.erase(key::version_id(disputed.expect("it was handed over").0)).await;
+    stage.until_current(before).await
 }
 
 #[test]
 fn nor_does_it_bring_one_over_a_conditional_put_while_only_one_member_votes() {
-    needs(Rule::VetHandOversByName, async |stage| hand_over_to_one_voter(&stage, false).await);
+    needs(Rule::VetHandOversByName, async |stage| {
+        stage.until_current(hand_over_to_one_voter(&stage, false, put_conditionally).await?).await
+    });
 }
 
 #[test]
-#[should_panic(expected = "is not linearizable")]
-fn known_issue_a_failed_put_covers_a_conditional_one_if_the_only_voter_is_behind() {
-    holds_once_enabled(async |stage| hand_over_to_one_voter(&stage, true).await);
+fn a_failed_put_over_a_conditional_one_is_disputed_if_the_only_voter_is_behind() {
+    needs(Rule::VetHandOversByName, async |stage| {
+        let before = hand_over_to_one_voter(&stage, true, put_conditionally).await?;
+        settle_the_dispute(&stage, before).await
+    });
+}
+
+#[test]
+fn so_is_one_whose_retry_has_been_erased() {
+    needs(Rule::VetHandOversByName, async |stage| {
+        let before = hand_over_to_one_voter(&stage, true, retry_and_erase).await?;
+        settle_the_dispute(&stage, before).await
+    });
+}
+
+#[test]
+fn the_cluster_heals_though_nobody_deletes_that_disputed_put() {
+    holds_once_enabled(async |stage| {
+        hand_over_to_one_voter(&stage, true, retry_and_erase).await.map(drop)?;
+        stage.until_current(Err(Error::PossiblyStale)).await
+    });
+}
+
+#[test]
+fn a_restored_member_disputes_its_failed_put_if_the_only_voter_is_behind() {
+    needs(Rule::VetHandOversByName, async |stage| {
+        let without = stage.snapshot(A);
+        drop(stage.fail_put([B, C]).await);
+        let with = stage.snapshot(A);
+        stage.bring_back(A, without);
+        sleep(ms(1000)).await;
+        stage.until_whole().await?;
+        let before = put_conditionally(&stage).await;
+        let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        leave_b_behind(&stage).await;
+        stage.roll_back(A, 0, with);
+        stage.restart(C);
+        until("only B votes", || !stage.disk(C).unsynced.is_empty()).await?;
+        stage.machine(A).start();
+        sleep(ms(3000)).await;
+        no_rounds.into_iter().for_each(|it| it.release());
+        stage.probe().await;
+        settle_the_dispute(&stage, before).await
+    });
 }
 
 #[test]

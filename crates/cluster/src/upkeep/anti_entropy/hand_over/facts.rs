@@ -11,7 +11,7 @@ use super::decision::{Bucket, Role, Standing, holders, is_below, is_later_condit
 use super::{Entry, HandOver, QUORUM};
 use crate::coordinator::Veto;
 use crate::entry::counts;
-use crate::floors::may_be_below_forgotten_floor;
+use crate::floors::{dispute_notice, may_be_below_forgotten_floor};
 use crate::key::{self, Kind};
 use crate::message::{Answer, Question, Refusal};
 use crate::recovery::Stamp;
@@ -282,7 +282,43 @@ impl HandOver<'_> {
         // Below the floor, only what an operator may have given up gets this far.
         let can_tell =
             would_have_it && !is_below(ours.version, route.floor) && route.doubt.is_none();
-        Ok(can_tell && self.host.coordinator().is_passed_over(key, ours).await?)
+        Ok(can_tell && self.host.coordinator().is_passed_over(key, ours, None).await?)
+    }
+
+    /// The same for a value that `seats` lack, where neither votes nor marks show that they would have
+    /// it. It has probably failed. But it may have been sent again after that claim, and acknowledged by
+    /// members that have lost it. So it is neither dropped nor served, but disputed.
+    ///
+    /// This waits for every member, as none gets its vote back without them all.
+    pub(super) async fn seems_passed_over(
+        &self,
+        route: &Route,
+        seats: &[Seat],
+        key: &Key,
+        ours: Stat,
+    ) -> Result<bool, Refusal> {
+        let (map, id) = (self.host.node.map(), route.partition);
+        let heard = Vec::from_iter(seats.iter().map(|&it| route.disks[it].disk));
+        let is_a_version = route.versioning.has_versions()
+            && (key::is_version(key) || Kind::Object.is_kind_of(key))
+            && ours.object.is_some()
+            && !is_below(ours.version, route.floor);
+        let can_tell = route.is_read_quorum(|_| true) || map.have_every_write(id, &heard);
+        let is_wanted =
+            route.doubt.is_some() || map.is_bound_for_doubt(id) || map.awaits_roll_call(id);
+        if !is_a_version || can_tell || is_wanted {
+            return Ok(false);
+        }
+        let mut others = live_members(&map, id);
+        others.retain(|&it| it != self.disk && map.shows(id, it));
+        if !others.iter().all(|it| heard.contains(it)) {
+            return Err(Refusal::Unreachable);
+        }
+        let is_found = self.host.coordinator().is_passed_over(key, ours, Some(&others)).await?;
+        if is_found {
+            tracing::warn!(path = "passed-over", "{}", dispute_notice(&map, key));
+        }
+        Ok(is_found)
     }
 
     /// Whether one of `seats` is a witness against a value. A claim has that born anew, so they could

@@ -57,6 +57,8 @@ impl HandOver<'_> {
         if is_lacked && self.is_vetoed(route, &answered, key, ours).await? {
             return Ok(Offer::Made);
         }
+        let is_given_up = is_given_up
+            || (is_lacked && self.seems_passed_over(route, &answered, key, ours).await?);
         // The mark of a dispute would lift it above a later conditional write on the same value. So it
         // is spread only once its claim has been carried out.
         if is_given_up {

@@ -177,7 +177,7 @@ impl HandOver<'_> {
         map: &Map,
         route: &Route,
         seats: &[Seat],
-        (key, ours): &Entry,
+        entry @ (key, ours): &Entry,
     ) -> Result<Fate, Refusal> {
         if route.doubt.is_some() {
             return Ok(Fate::Stays);
@@ -203,7 +203,11 @@ impl HandOver<'_> {
             has_heard_enough: seats.iter().any(has_all)
                 || map.settled_members(id).filter(is_intact).all(|disk| is_there(map, id, disk)),
         };
-        decision::fate_of(write).ok_or(Refusal::Unreachable)
+        let fate = decision::fate_of(write).ok_or(Refusal::Unreachable)?;
+        if fate == Fate::Stays && self.seems_passed_over(route, seats, key, *ours).await? {
+            return self.dispute_as_member(route, seats, entry).await.map(Fate::from);
+        }
+        Ok(fate)
     }
 
     /// Has the other members, at `seats`, keep as disputed what a backup has brought back on this one.
