@@ -13,6 +13,12 @@ The lost disk was formatted, and the other two members then opened with the valu
 
 **Cost.** Such a disk, which a build before 0.1.0 ran last, waits for a silent member until that is given up.
 
+## If all three members have left before
+
+None of them noted the floor, so none disputed a value that a further disk brought later. That was found by reading.
+A note can now say both that the disk has left and what floor it presumes. To replace the first by the second would hide the leaving from the next rebuild.
+The test is `members_that_have_all_left_keep_a_presumed_floor`. It costs one small note on each such member.
+
 ## What is left
 
-If all three members have left before, they dispute what they have, but none would dispute a value that a further disk brings later. That was found by reading, and has no test.
+0.2.0 cannot read that note, so it is written only from feature level 3. `known_issue_members_that_have_all_left_keep_no_presumed_floor_below_level_3`

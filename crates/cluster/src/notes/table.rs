@@ -110,6 +110,13 @@ pub enum Standing {
     },
     /// It may have settled any floor up to this one, or none.
     Presumed(Epoch),
+    /// It has left, was seated again by a rebuilt map, and has been passed a presumed floor. From level 3.
+    LeftAndPresumed {
+        /// As for [`Left`](Self::Left).
+        stamp: u64,
+        /// As for [`Presumed`](Self::Presumed).
+        floor: Epoch,
+    },
 }
 
 /// The epoch up to which the members have heard the disk (`upkeep/disk/heard.rs`).

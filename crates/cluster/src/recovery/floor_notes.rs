@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{Disk, DiskId, Epoch, Map, PartitionId, Synced};
+use cairn_map::{Disk, DiskId, Epoch, Level, Map, PartitionId, Synced};
 use cairn_store::{Error, Handle, Key, Version};
 use futures::future::try_join_all;
 use parking_lot::RwLock;
@@ -57,13 +57,28 @@ impl Table {
 
     fn floor(&self, piece: PartitionId) -> Epoch {
         match self.notes.get(&piece) {
-            Some(&(Standing::Settled(floor) | Standing::Presumed(floor))) => floor,
+            Some(
+                &(Standing::Settled(floor)
+                | Standing::Presumed(floor)
+                | Standing::LeftAndPresumed { floor, .. }),
+            ) => floor,
             _ => Epoch(0),
         }
     }
 
     fn is_presumed(&self, piece: PartitionId) -> bool {
-        matches!(self.notes.get(&piece), Some(Standing::Presumed(_)))
+        matches!(
+            self.notes.get(&piece),
+            Some(Standing::Presumed(_) | Standing::LeftAndPresumed { .. })
+        )
+    }
+
+    /// The disk's stamp in the map when it left `piece`.
+    fn left_at(&self, piece: PartitionId) -> Option<u64> {
+        match *self.notes.get(&piece)? {
+            Standing::Left { stamp } | Standing::LeftAndPresumed { stamp, .. } => Some(stamp),
+            _ => None,
+        }
     }
 
     /// The notes that `floors`, which are of `count` partitions, would raise.
@@ -82,11 +97,11 @@ impl Table {
     /// Whether the disk has settled a floor of partition `id` of `map`, or has left that since `map`
     /// last heard of it. To join again it would have raised the map's stamp. `None` if no note says.
     fn is_settled(&self, map: &Map, disk: &Disk, id: PartitionId) -> Option<bool> {
-        let notes = || self.pieces(map.partition_count(), id).flat_map(|it| self.notes.get(&it));
-        if notes().any(|it| matches!(it, Standing::Left { stamp } if *stamp >= disk.stamp)) {
+        let pieces = || self.pieces(map.partition_count(), id);
+        if pieces().any(|it| self.left_at(it) >= Some(disk.stamp)) {
             return Some(false);
         }
-        notes().any(|it| matches!(it, Standing::Settled(_))).then_some(true)
+        pieces().any(|it| matches!(self.notes.get(&it), Some(Standing::Settled(_)))).then_some(true)
     }
 
     /// The floor of `piece`, if `map` has lost it in a rebuild or let it fall.
@@ -136,10 +151,17 @@ impl FloorNotes {
         let Floors { partition_count: count, floors, presumed } = floors;
         let (presumed, settled): (Vec<_>, _) =
             floors.into_iter().partition(|(id, _)| presumed.contains(id));
+        let can_note_both = self.node.peek_map().active_level() >= Level::THIRD;
         self.write(count, |table| {
             let mut notes = table.risen(count, presumed, Standing::Presumed);
             // That the disk has left is known, and must not give way to a guess.
-            notes.retain(|(it, _)| !matches!(table.notes.get(it), Some(Standing::Left { .. })));
+            notes.retain_mut(|(piece, note)| match (table.left_at(*piece), *note) {
+                (Some(stamp), Standing::Presumed(floor)) => {
+                    *note = Standing::LeftAndPresumed { stamp, floor };
+                    can_note_both
+                }
+                _ => true,
+            });
             notes.extend(table.risen(count, settled, Standing::Settled));
             notes
         })
@@ -276,7 +298,8 @@ impl FloorNotes {
         for (id, partition) in map.partitions_of(disk) {
             if map.settled_members(id).any(|it| it == disk.id) {
                 let table = table.read();
-                let is_noted = |it| table.notes.contains_key(&it) && !table.is_presumed(it);
+                let is_noted =
+                    |it| !matches!(table.notes.get(&it), None | Some(Standing::Presumed(_)));
                 let has_note = table.pieces(count, id).any(is_noted);
                 if table.is_settled(map, disk, id) == Some(false) {
                     left.push(id);

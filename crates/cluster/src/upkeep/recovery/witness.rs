@@ -44,7 +44,7 @@ impl Host {
                 witnesses.extend(partitions.into_iter().map(|id| (id, heir)));
             }
         }
-        // A member that has once left takes no note of a presumed floor, so one heir is not enough.
+        // Below level 3, a member that has once left notes no presumed floor, so one heir is not enough.
         let presumed = floors.floors.keys().filter(|it| floors.presumed.contains(it));
         failed.extend(presumed.map(|&piece| whole_of(map, piece)).filter(|&id| {
             live_members(map, id).into_iter().any(|it| !witnesses.contains(&(id, it)))

@@ -35,7 +35,9 @@ fn old_floor_note(FloorNote { sequence, standing }: FloorNote) -> [u64; 5] {
         Standing::Kept => [sequence, 0, 0, 1, sequence],
         Standing::Settled(floor) => [sequence, floor.0, 0, 0, sequence],
         Standing::Left { stamp } => [sequence, 0, stamp, 0, sequence],
-        Standing::Presumed(_) => unreachable!("no earlier release had those"),
+        Standing::Presumed(_) | Standing::LeftAndPresumed { .. } => {
+            unreachable!("no earlier release had those")
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use cairn_cluster::notes::{self, StampNote};
 use cairn_cluster::{Error, ListQuery, Operation, key};
 use cairn_disk::Image;
 use cairn_map::registry::State;
-use cairn_map::{Change, DiskId, NodeId, PartitionId, Refusal};
+use cairn_map::{Change, DiskId, Level, NodeId, PartitionId, Refusal};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::{Message, executor::sleep, trace};
 use cairn_sim::cluster::{
@@ -627,6 +627,39 @@ fn no_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_k
             until_served(&stage, KEY, put(&stage, KEY).await?).await
         });
     }
+}
+
+/// A, B and C have all left, and are the members in the rebuilt map. Those that presume the floor pass it
+/// on and are gone before an old image of A brings the value.
+async fn pass_a_presumed_floor_to_members_that_have_left(stage: Stage) -> Played {
+    prepare(&stage, 3).await?;
+    let (folders, image) = (folders(&stage).await, stage.snapshot(A));
+    drain(&stage, &[A, B, C]).await?;
+    delete_without_trace(&stage).await?;
+    until_only_objects_are_on(&stage, &[D, E, F]).await?;
+    erase_floor_notes(&stage, &[D, E, F]).await;
+    rebuild_from(&stage, &folders).await?;
+    sleep(ms(8000)).await;
+    stage.bring_back(D, image);
+    sleep(ms(8000)).await;
+    accept(&stage).await?;
+    stage.until_whole().await?;
+    let found = stage.client(READER).get(KEY).await;
+    assert!(matches!(found, Ok(None) | Err(Error::PossiblyStale)), "the deleted value is back");
+    stage.wipe(D);
+    Ok(())
+}
+
+#[test]
+fn members_that_have_all_left_keep_a_presumed_floor() {
+    holds(pass_a_presumed_floor_to_members_that_have_left);
+}
+
+#[test]
+#[should_panic(expected = "all say: the deleted value is back")]
+fn known_issue_members_that_have_all_left_keep_no_presumed_floor_below_level_3() {
+    let at_level_2 = |layout: &mut Layout| layout.first_level = Level::BUCKET_TAGS;
+    holds_with(at_level_2, pass_a_presumed_floor_to_members_that_have_left);
 }
 
 /// After the folders that this gives, D joins, drops a tombstone and leaves. Without its notes, it looks
