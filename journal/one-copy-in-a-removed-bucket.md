@@ -48,4 +48,4 @@ A change of members hid the put. There is no new message or format. Each part wa
   It keeps the object until an operator replaces it, and its advice now says to export it first.
 - A snapshot from after the node's last report is not noticed, which is [a stated limit](../docs/promises.md#where-a-wrong-answer-is-possible).
 - A disk that has not gone back still sweeps a copy that no other member has. It can have the last one if it was cut off from before the removal, took the put with two that were restored, and outlives both their copies.
-  That was found by reading. It looks like a disk with a failed put.
+  That was found by reading. It looks like a disk with a failed put. It has been [partly fixed since](bugs/a-last-copy-in-a-removed-bucket-is-swept.md).

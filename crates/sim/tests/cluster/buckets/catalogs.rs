@@ -740,6 +740,41 @@ fn they_keep_that_put_while_two_of_them_are_away() {
     holds(async |stage| put_into_a_removed_bucket(&stage, &[B, C]).await);
 }
 
+/// C was only cut off, so it has not gone back.
+#[test]
+fn the_third_keeps_that_put_if_the_other_two_lose_their_copies() {
+    for are_wiped in [false, true] {
+        holds(async move |stage| {
+            let images = [A, B].map(|node| (node, stage.snapshot(node)));
+            let (bucket, value) = put_unaware_of_a_removal(&stage, &[A, B]).await;
+            for (node, image) in images {
+                stage.bring_back(node, if are_wiped { Default::default() } else { image });
+            }
+            expect_revival(&stage, bucket, value).await?;
+            stage.raise_the_floor().await?;
+            expect_salvaged(&stage, bucket, value).await
+        });
+    }
+}
+
+/// The map does not say when each seat was taken, so the new disks pass for members that never had the put.
+#[test]
+#[should_panic(expected = "all say: the bucket is gone")]
+fn known_issue_the_third_sweeps_that_put_away_if_the_other_two_are_replaced_in_turn() {
+    holds(async |stage| {
+        let (bucket, value) = put_unaware_of_a_removal(&stage, &[A]).await;
+        let unanswered = [(B, C), (C, B)].map(|(from, to)| stage.hold(from, [to], "LookUpAfter"));
+        for node in [A, B] {
+            stage.wipe(node);
+            sleep(ms(1000)).await;
+            stage.until_whole().await?;
+        }
+        drop(unanswered);
+        sleep(stage.layout.config.quorum_timeout).await;
+        expect_revival(&stage, bucket, value).await
+    });
+}
+
 /// A disk that joins copies nothing of a removed bucket, so what it lacks says nothing.
 #[test]
 fn they_keep_that_put_if_one_of_them_is_replaced_while_it_is_away() {
