@@ -12,10 +12,9 @@ In one register a single member's answer settles this: a later conditional write
 | Believe any later conditional put that is placed below it | Not built. By reasoning, a conditional put that a hand-over has had born anew looks the same, and the last copy of an acknowledged put would be dropped. |
 | Hand it over as disputed | It gives an error in both runs. Built later, as told below. |
 
-## What is left
+## What was left
 
 The guess was that the seed's remaining voter had no mark. It was wrong: **the seed still fails with the fix**. By its trace that voter was probably behind, and a scene in which it is behind fails in the same way.
-That scene is [a known issue](../docs/known-issues.md).
 
 ## Handing it over as disputed
 
@@ -25,3 +24,15 @@ A put that was fenced off is sent again under its old version, and can be acknow
 Commit 2207047f disputes a version if there is no quorum, the marks show nothing, and a later conditional put was placed beneath it. On 24 seeds of the scene, gets then give `PossiblyStale`, the cluster becomes whole,
 and a delete by id uncovers the conditional put. It was taken out again for two reasons. If nobody deletes that version, all 24 seeds fail unless the oracle gets a new excuse, and nobody else has checked the one in that commit.
 And it leaves the same wrong answer where the later claim was a delete by id, for which that commit has a scene. To dispute after any claim would hide acknowledged versions far more often.
+
+## Disputing after any claim
+
+This is what stays. The fear for acknowledged versions was mostly wrong. Two members flushed such a version, so for all to lack it, one of three things must hold:
+
+| | What is done |
+|---|---|
+| A member that has it did not answer | The hand-over waits for every member that is not gone. No member gets its vote back without them all, so that delays no request. |
+| Both are known to have lost it | The partition is bound for doubt, and the version is handed over as it is. |
+| One has lost it unnoticed | This is the run that looks like a failed put. It is disputed, so it is kept and gives an error. |
+
+The oracle's new excuse, `DisputedFailedPut`, takes a write that was never acknowledged, a later claim on its name on some drive, and a map with fewer than two voters after that. It does not cover the third row.

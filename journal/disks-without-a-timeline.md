@@ -44,7 +44,7 @@ In one run nothing is restored: B and C took a put in epoch 20, and A and B took
 In the other, A's put came first. B, C and the registry then went back to 10 with no leap, took their put in epoch 20, and went on to 100 by the same changes as in the first run, with B destroyed.
 A and C have the same bytes in both, but for the clocks, as only a digest of epoch 50 would differ, and nothing else remembers the lost history. An error in both would be an error in an ordinary upgrade, which had such writes on every disk above,
 and whenever one leaf rots on one disk. A restore without memory leaps over epoch 50, and is caught if the clocks are right.
-The test is `known_issue_a_disk_with_no_timeline_undoes_a_put_if_the_registry_went_back_with_its_memory`. It stages the notes of 0.1.0; the case of rot has no test.
+The test is now `a_disk_with_no_timeline_undoes_no_put_if_the_registry_went_back_with_its_memory`. It stages the notes of 0.1.0; the case of rot has no test.
 
 ### The proof, for the run of that test
 
@@ -61,4 +61,4 @@ Runs 1 and 2 leave only an error. In run 3, P1 and P6 forbid it: one node lost p
 
 An error for disks whose clean stop is not in the map was weighed, and not built. It would close every disk of 0.1.0 that was killed before its upgrade. Nobody else has checked this proof.
 
-[A second reading](reading-the-changed-checks.md) found that it does not cover the test's run, and names a fix to try. The bug stays open.
+[A second reading](reading-the-changed-checks.md) found that it does not cover the test's run, and names a fix to try. [That was built](bugs/a-disk-with-no-timeline-undoes-a-put.md), and mends that run.

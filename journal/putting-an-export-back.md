@@ -20,7 +20,7 @@ Nothing says which side of a divergence wrote later. So by default a key is left
 At first a likeness was enough. [That was wrong](bugs/put-back-undoes-later-writes.md): a client's write looks just like an earlier run's.
 A log of the ids that a run wrote would let the next go on unasked. It was not built: the export may be read-only, and a write whose answer is lost is in no log.
 
-Each write is conditional on what was seen, so a client's put in between is not undone either. The condition sees only objects, so it misses a marker that is written during the run over a key that read as absent.
+Each write is conditional on what was seen, so a client's put in between is not undone either. Unlike a client's, the condition [sees markers too](bugs/put-back-covers-a-concurrent-marker.md).
 
 A second run must add nothing, or it would pile up locked copies. With new ids, a version can only be known by its description. Each held version stands for one line at most,
 so a value that was put twice comes back twice. After an older version is written, the newest is written again, to be current.

@@ -75,6 +75,7 @@ An error that outlasts the faults leaves the run stuck, unless the simulated ope
 | The operator | Only if |
 |---|---|
 | Gives up a damaged object | Its newest version is intact on no drive within reach, its disks do not have every block between them, and faults alone spoiled the copies. The value before it must first be served as possibly stale, unless faults on several drives have taken that too. |
+| Gives up a disputed put that failed | It was never acknowledged, a drive has had a later claim on its name, and fewer than two members voted at some time after that. |
 | Accepts a survivor | Two members truly lost their writes, and the third did too or was on record as behind. |
 
 It replaces a diverged disk only if two histories can have written, or if the registry was rebuilt and a fault has cost some drive a leaf of its index.

@@ -1,6 +1,6 @@
 # A failed put covers a later conditional put if it is handed over while fewer than two members vote
 
-Kind: wrong answer. Status: partly fixed. Found by: a fresh seed of the `cluster` campaign, at commit 202f713a.
+Kind: wrong answer. Status: fixed. Found by: a fresh seed of the `cluster` campaign, at commit 202f713a.
 
 ## How it showed
 
@@ -14,16 +14,13 @@ A former member looked for a later claim on the name only if it had two voters t
 
 Without two voters it asks all members, and [goes by the marks](../a-failed-put-without-a-quorum.md). A single register needed no change, as one member's answer settles it there.
 
+If the last voter is behind, the marks show nothing. It then waits for every member, and hands the version over [as disputed](../a-failed-put-without-a-quorum.md#disputing-after-any-claim) if one has a later claim.
+A restored member with such a put had the same mistake, and now does the same.
+
 ## Test
 
-`nor_does_it_bring_one_over_a_conditional_put_while_only_one_member_votes`
+`nor_does_it_bring_one_over_a_conditional_put_while_only_one_member_votes`, and the four scenes after it. All but the one on healing must fail without `Rule::VetHandOversByName`.
 
 ## Cost
 
-Two scans of the name at each member, for a version that they all lack while they have no quorum. Nothing on a request's path.
-
-## What is left
-
-If the last voter is behind, the marks show nothing, and the failed put is still handed over.
-
-`known_issue_a_failed_put_covers_a_conditional_one_if_the_only_voter_is_behind`
+Two scans of the name at each member, for a version that they all lack while they have no quorum. Nothing on a request's path. A key gives errors for as long as its disputed version is current.

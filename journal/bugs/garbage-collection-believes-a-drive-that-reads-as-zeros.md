@@ -14,7 +14,7 @@ Twelve equal wrong answers counted as rot. Only a read that failed was followed 
 
 Garbage collection follows each wrong read of a block with [a control read](../reads-that-disagree.md) of a whole superblock, whose checksum must hold. If none does, it moves and marks nothing, and tries again after a tick.
 
-By reading, the other readers still believe such a spell: a get or a scrub marks the object as damaged, and a leaf of the index has the disk declared lost.
+[The other readers](a-drive-that-reads-as-zeros-is-believed.md) had the same mistake.
 
 ## Test
 

@@ -332,7 +332,7 @@ fn the_last_wrong_clock_locks_no_version_for_too_long() {
         let before = stage.listed().await;
         demand(client.put(KEY, 200).await, Err(Error::Unavailable))?;
         demand(client.put_if(KEY, 200, stage.unchanged().await).await, Err(Error::Unavailable))?;
-        let mut upload = client.create_upload(KEY, 40).await.expect("all is well");
+        let mut upload = stage.client(READER).create_upload(KEY, 40).await.expect("all is well");
         client.put_part(&mut upload, 40).await.expect("all is well");
         demand(client.complete(upload).await, Err(Error::Unavailable))?;
         demand(stage.listed().await, before)?;

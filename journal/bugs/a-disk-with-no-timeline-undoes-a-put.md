@@ -1,0 +1,23 @@
+# A disk with no timeline undoes a put, after the registry went back with its memory
+
+Kind: lost data. Status: partly fixed. Found by: a reading of the fix for disks without a timeline.
+
+**How it showed.** In simulation, disk A had a put of epoch 50, and no note after epoch 10. The registry and the other two went back to 10, took a put, and went on to 100. A returned, and its put replaced the later one.
+
+**Cause.** [A's last epoch has no digest](../disks-without-a-timeline.md#what-is-left), so the map seemed to have passed it.
+
+**Fix.** Before such a disk opens or hands over, it looks up at the members what it wrote after its last note. In one history, a write's counter is above that of every acknowledged write before it.
+So if the disk alone has a write that wins by its epoch and loses by its counter, it has diverged: it stays closed, and an operator exports it. To dispute only that write would have erased the later put.
+
+**Where else it was sought.** Members, lost disks and second copies all pass through `admit_history`. After a rebuild, such a disk had diverged already.
+
+**Test.** `a_disk_with_no_timeline_undoes_no_put_if_the_registry_went_back_with_its_memory`, which was an expected failure.
+
+**Cost.** Nothing on a request's path. A disk of 0.1.0 that was not stopped cleanly makes one more pass over its index when it first opens, with those look-ups. That was not timed.
+It can diverge for nothing, if it alone has a failed put from a slow clock, over a failed or long deleted one that a member still has.
+
+## What is left
+
+- Members that do not answer are not waited for, as in an upgrade all three may be waiting in the same way. `known_issue_a_disk_with_no_timeline_undoes_a_put_if_it_opens_while_its_peers_are_away`
+- With versioning the two puts are in different registers, and a look-up compares one. This was found by reading.
+- If the lost put came from a clock that was ahead, or the later one was conditional and so kept an old counter, the counters show nothing. [The proof](../disks-without-a-timeline.md#the-proof-for-the-run-of-that-test) covers the first.
