@@ -12,7 +12,8 @@ A node looks for the best map only among the nodes in its own, and the copy on i
 
 ## Fix
 
-A node that stops renews that copy. And `rebuild-registry` asks each node in `cluster.json` that the first node's map lacks, and begins at the one with the latest map.
+A node that stops renews that copy. And `rebuild-registry` asks each node in `cluster.json` that the first node's map lacks, and begins at the one whose map is ratified furthest.
+A first version went by the epoch. It then also took the map of a node whose joining was never ratified, which an older test caught.
 
 ## Where else it was sought
 

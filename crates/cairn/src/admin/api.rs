@@ -287,6 +287,9 @@ pub struct Done {
 pub struct Status {
     /// Of the map.
     pub epoch: u64,
+    /// Most nodes have vowed to the map's changes up to this epoch.
+    #[serde(default)]
+    pub ratified_epoch: u64,
     /// The feature level that is in use.
     #[serde(default)]
     pub level: u8,

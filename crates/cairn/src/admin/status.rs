@@ -47,6 +47,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         room: service::room(&nodes),
         to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
+        ratified_epoch: map.ratified().0,
         level: map.active_level().0,
         troubles,
         warnings,

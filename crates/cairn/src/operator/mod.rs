@@ -182,7 +182,7 @@ impl AdminArgs {
     }
 
     /// A node looks for the best map only among the nodes that its own has. So a rebuild begins at one
-    /// that joined later than the map of `status`, if there is any.
+    /// that the map of `status` lacks, if its map is ratified further.
     fn node_with_a_later_map(
         &self,
         command: &Command,
@@ -196,8 +196,9 @@ impl AdminArgs {
             !without.contains(&node.name) && status.nodes.iter().all(|it| it.name != node.name)
         });
         let clients = unknown.map(|node| AdminClient::of(&manifest, node));
-        let epochs = clients.filter_map(|client| Some((client.status().ok()?.epoch, client)));
-        let latest = epochs.filter(|it| it.0 > status.epoch).max_by_key(|it| it.0);
+        let epochs =
+            clients.filter_map(|client| Some((client.status().ok()?.ratified_epoch, client)));
+        let latest = epochs.filter(|it| it.0 > status.ratified_epoch).max_by_key(|it| it.0);
         Ok(latest.map(|(_, client)| client))
     }
 

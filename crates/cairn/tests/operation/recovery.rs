@@ -18,9 +18,8 @@ fn stopped_cluster(etcd: &EtcdCluster) -> Cluster {
 }
 
 pub fn start_without_a_registry(cluster: &mut Cluster) {
-    let count = cluster.manifest.nodes.len();
-    (0..count).for_each(|node| cluster.spawn(node, &[]));
-    (0..count).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "holds no map"));
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    (0..3).for_each(|node| cluster.wait_for_complaint(node, WHOLE_PATH, "holds no map"));
 }
 
 pub fn lose_every_state_dir(cluster: &Cluster) {
@@ -308,6 +307,8 @@ fn rebuild_just_after_growth(signal: Signal, rebuild: impl Fn(&Cluster) -> Resul
     etcd.wipe();
     lose_every_state_dir(&cluster);
     start_without_a_registry(&mut cluster);
+    cluster.spawn(3, &[]);
+    cluster.wait_for_complaint(3, WHOLE_PATH, "holds no map");
 
     eventually("a rebuild", || rebuild(&cluster));
     let rebuilt = cluster.wait_for_status("the rebuilt map", |status| status.epoch >> 44 > 0);
