@@ -287,7 +287,7 @@ pub enum Error {
     LostMarker,
     /// The key cannot be written so. Nothing was written.
     #[error("{0}")]
-    BadName(crate::key::NameFault),
+    BadName(NameFault),
     /// The version's lock forbids it. Nothing was written.
     #[error("{0}")]
     Locked(Protection),
@@ -297,4 +297,24 @@ pub enum Error {
     /// Only the versions of a bucket with a lock can have one.
     #[error("the bucket has no Object Lock; have an owner enable versioning, and then the lock")]
     NoBucketLock,
+}
+
+/// Why a name cannot be written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum NameFault {
+    /// No URL can name it, and no listing can go on from it.
+    #[error("a key cannot be empty; delete one that is listed by its version id")]
+    Empty,
+    /// A zero ends the name in a version's key, so its versions would sort before those of a shorter name.
+    #[error(
+        "a key with a zero byte cannot be written while versioning is enabled; choose another, or \
+         delete this one as the version `null`"
+    )]
+    Unversionable,
+    /// Two zeros follow the name in an upload's key, so its uploads would sort among those of a shorter name.
+    #[error(
+        "a key that ends with a zero byte, or has two in a row, cannot be uploaded in parts; choose \
+         another, or put it whole"
+    )]
+    NotInParts,
 }

@@ -26,6 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use crate::clients::{
     BUFFER_BYTES, CLOSING_PAUSE, Clients, Connection, FULL_PAUSE, Full, Limits, Meter, Socket,
 };
+use crate::metadata::MAX_HEADERS;
 
 /// How long requests that are running get to finish when the server stops.
 pub const GRACE: Duration = Duration::from_secs(10);
@@ -35,8 +36,6 @@ const LINGER: Duration = Duration::from_secs(5);
 
 /// Room for the longest key and the longest source of a copy, encoded, and all stored headers.
 const MAX_HEAD_BYTES: usize = 64 * 1024;
-/// The limits on metadata leave room for some 630 entries, each a header.
-pub(crate) const MAX_HEADERS: usize = 768;
 
 /// How long to pause after an error in accepting.
 const ERROR_PAUSE: Duration = Duration::from_millis(100);

@@ -40,6 +40,9 @@ pub const USER_PREFIX: &str = "x-amz-meta-";
 const MAX_USER_BYTES: usize = 2 * 1024;
 const MAX_TOTAL_BYTES: usize = 8 * 1024;
 
+/// How many headers a request may have. Those limits leave room for some 630 entries, each a header.
+pub const MAX_HEADERS: usize = 768;
+
 /// What is around the Base64 of an encoded word.
 const WORD_START: &str = "=?UTF-8?B?";
 const WORD_END: &str = "?=";

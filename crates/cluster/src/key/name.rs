@@ -8,27 +8,7 @@ use cairn_map::{Bucket, Versioning};
 use cairn_store::Key;
 
 use super::{HEAD_BYTES, Kind};
-use crate::{Error, MAX_KEY_BYTES};
-
-/// Why a name cannot be written.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-pub enum NameFault {
-    /// No URL can name it, and no listing can go on from it.
-    #[error("a key cannot be empty; delete one that is listed by its version id")]
-    Empty,
-    /// A zero ends the name in a version's key, so its versions would sort before those of a shorter name.
-    #[error(
-        "a key with a zero byte cannot be written while versioning is enabled; choose another, or \
-         delete this one as the version `null`"
-    )]
-    Unversionable,
-    /// Two zeros follow the name in an upload's key, so its uploads would sort among those of a shorter name.
-    #[error(
-        "a key that ends with a zero byte, or has two in a row, cannot be uploaded in parts; choose \
-         another, or put it whole"
-    )]
-    NotInParts,
-}
+use crate::{Error, MAX_KEY_BYTES, NameFault};
 
 /// What a name is wanted for.
 #[derive(Clone, Copy, PartialEq, Eq)]

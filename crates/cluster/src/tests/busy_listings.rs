@@ -1,14 +1,15 @@
-//! Listings of current versions, while others delete versions by id.
+//! Listings of current versions, among many markers and while others delete versions by id.
 
 use std::pin::pin;
 
 use cairn_map::Versioning::Enabled;
-use cairn_store::{Geometry, Version};
+use cairn_store::{Attributes, Geometry, Header, Version};
 use futures::future::{Either, join, select, try_join_all};
 use tokio::time::sleep;
 
 use super::stage::{Stage, body};
 use super::world::{Fate, HOP};
+use crate::extension::ObjectExtension;
 use crate::{Error, ListQuery, VersionId, key};
 
 async fn enabled() -> Stage {
@@ -115,4 +116,27 @@ async fn a_folder_is_listed_once_though_its_first_name_goes_before_the_second_lo
             assert_eq!(root(&stage, 1).await.unwrap(), folders[..1]);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one page has read every marker")]
+async fn known_issue_a_page_of_one_key_reads_all_the_markers_before_it() {
+    const MARKERS: usize = 100_000;
+    let stage = enabled().await;
+    let attributes =
+        Attributes { extension: ObjectExtension::marker().into(), ..Default::default() };
+    for store in [1, 2, 3].map(|disk| stage.store(disk)) {
+        let mark = |number: usize| {
+            let key = key::object(&stage.bucket, &format!("{number:06}")).unwrap();
+            let (version, metadata) = Default::default();
+            store.put(Header { key, version, attributes, metadata }, Vec::new())
+        };
+        for start in (0..MARKERS).step_by(1000) {
+            try_join_all((start..start + 1000).map(mark)).await.unwrap();
+        }
+    }
+    let query = ListQuery { limit: 1, ..ListQuery::default() };
+    let page = stage.client.list(&stage.bucket, &query).await.unwrap();
+    assert_eq!(page.entries, []);
+    assert!(page.next.is_some(), "one page has read every marker");
 }

@@ -8,8 +8,7 @@ use cairn_store::Header;
 
 use super::stage::{Stage, WINDOW, body, drain};
 use super::world::Fate;
-use crate::key::{self, NameFault};
-use crate::{Address, ByteRange, Error, ListQuery, ObjectInfo, Runtime, VersionId};
+use crate::{Address, ByteRange, Error, ListQuery, NameFault, ObjectInfo, Runtime, VersionId, key};
 
 async fn enabled() -> Stage {
     let stage = Stage::on_physical_machines().await;

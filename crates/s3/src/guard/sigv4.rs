@@ -18,7 +18,7 @@ use time::{Date, Month, OffsetDateTime};
 use super::extras::must_be_signed;
 use super::query::Query;
 use super::{MAX_SKEW_S, MAX_VALIDITY_S};
-use crate::listener::MAX_HEADERS;
+use crate::metadata::MAX_HEADERS;
 use crate::signing::{Chain, SigningKey, signs, wrong_signature};
 use crate::text::{self, hex};
 
