@@ -14,4 +14,4 @@ A query may have 128 parameters, which bounds the metadata that a presigned URL 
 
 **Test.** `no_request_within_the_stated_limits_is_refused` and `an_odd_key_works_throughout_or_is_refused_at_once`, each of whose cases fails without its fix. Also `test_hundreds_of_entries_of_metadata_get_through`, through both balancers.
 
-**Cost.** `hyper` makes two more allocations for each head. A connection whose head of 5 KiB had 700 headers took 121 KiB, so a head with over 100 is charged 160 bytes for each until it is authenticated: `test_short_heads_have_hundreds_of_headers`.
+**Cost.** `hyper` makes two more allocations for each head. Over 5,000 small gets on a busy machine, that did not show: a node took 156 and 236 µs for each before, and 152 and 192 after. A connection whose head of 5 KiB had 700 headers took 121 KiB, so a head with over 100 is charged 160 bytes for each until it is authenticated: `test_short_heads_have_hundreds_of_headers`.
