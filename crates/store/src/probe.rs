@@ -9,6 +9,7 @@ use cairn_disk::{Activity, Command, Completion, Device, Io, IoError, IoId, Prior
 use futures::StreamExt;
 use futures::channel::mpsc;
 
+use crate::block::checksum;
 use crate::geometry::COPY_BYTES;
 use crate::{OpenError, superblock};
 
@@ -27,6 +28,10 @@ pub struct Probe<'a> {
     completions: mpsc::UnboundedReceiver<Completion>,
     next_io: u64,
     bad_sectors: BTreeMap<u64, IoError>,
+    /// The checksum of what each offset and length gave last.
+    answers: BTreeMap<(u64, usize), u64>,
+    /// An offset at which two reads have given different bytes.
+    pub misread_at: Option<u64>,
     /// Where a superblock was read. Any other sector may be a hole in a file, whose read cannot fail.
     pub control_offset: u64,
 }
@@ -42,6 +47,8 @@ impl<'a> Probe<'a> {
             completions,
             next_io: 0,
             bad_sectors: BTreeMap::new(),
+            answers: BTreeMap::new(),
+            misread_at: None,
             control_offset: 0,
         }
     }
@@ -72,7 +79,12 @@ impl<'a> Probe<'a> {
         };
         self.device.submit(io, &self.sink);
         let completion = self.completions.next().await;
-        completion.expect("the sink lives as long as the probe").result
+        let bytes = completion.expect("the sink lives as long as the probe").result?;
+        let answer = checksum(&bytes);
+        if self.answers.insert((offset, len), answer).is_some_and(|before| before != answer) {
+            self.misread_at = Some(offset);
+        }
+        Ok(bytes)
     }
 
     /// Fails unless the superblock is still there. If reads before and after this agree, no single bad

@@ -314,3 +314,43 @@ fn recovery_takes_a_spell_of_zeros_neither_for_damage_nor_for_the_end_of_the_log
     }
     assert!(wrong.is_empty(), "{wrong:?}");
 }
+
+/// A disk whose leaves fill their sectors, and are in no cache.
+fn with_an_index_to_read() -> Fixture {
+    let config = Config { index_cache_bytes: 0, ..Config::default() };
+    let mut disk = Fixture::with(Geometry::tiny(32), config, 0);
+    (0..60).for_each(|n| assert_eq!(disk.put(n, 1, &body(n, 10)), Ok(Written::Applied)));
+    disk.restart(Crash::Power).unwrap();
+    disk.settle();
+    disk
+}
+
+#[test]
+fn no_leaf_is_taken_for_lost_while_its_reads_disagree() {
+    for read_flip in [0.6, 1.0] {
+        let disk = with_an_index_to_read();
+        disk.rig.disk().set_faults(Faults { read_flip, ..HEALTHY });
+        match (0..2_000).find_map(|nth| disk.stat(nth % 60).err()) {
+            None => assert!(disk.rig.disk().counters().flips > 1_000),
+            Some(error) => {
+                assert!(matches!(error, Error::Failed(_)) && read_flip == 1.0, "{error}")
+            }
+        }
+    }
+}
+
+#[test]
+fn a_disk_is_not_called_damaged_for_wrong_reads_as_it_opens() {
+    let mut disk = with_an_index_to_read();
+    let image = disk.rig.disk().snapshot();
+    for before in 0..20 {
+        disk.rig.crash(Crash::Power);
+        disk.rig.disk().roll_back(image.clone());
+        let opening = Handle::start(disk.rig.device(), Start::Existing, Config::default(), 0, drop);
+        match with_a_bad_spell(&disk, (before, u64::MAX, MISREAD), opening) {
+            Ok(_) => assert!(before > 0),
+            Err(error) => assert!(matches!(error, OpenError::Io(_)), "{error} after {before}"),
+        }
+        assert!(disk.restart(Crash::Power).is_ok() && disk.get(7) == Ok(Some(body(7, 10))));
+    }
+}

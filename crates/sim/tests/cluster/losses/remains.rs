@@ -326,10 +326,11 @@ fn a_restored_member_does_not_erase_an_old_value_for_a_newer_one_that_a_single_m
     });
 }
 
-/// A's drive becomes blank or foreign while it serves. That first looks like a lost leaf.
+/// A's drive becomes blank or foreign while it serves. Or it keeps only a superblock, which first looks
+/// like a lost leaf.
 #[test]
 fn members_that_have_crashed_do_not_wait_for_a_failed_drive_that_holds_no_disk_any_more() {
-    for first_byte in [0, 1] {
+    for first_byte in [Some(0), Some(1), None] {
         let uncached = |layout: &mut Layout| {
             (layout.store.index_cache_bytes, layout.store.memtable_bytes) = (0, 500);
             layout.formats_unasked = false;
@@ -340,10 +341,13 @@ fn members_that_have_crashed_do_not_wait_for_a_failed_drive_that_holds_no_disk_a
             }
             sleep(ms(2000)).await;
             let (failing, mut image) = (stage.disk(A).id, Image::default());
-            image.write(0, vec![first_byte; 512].into());
+            let superblock = stage.machine(A).drives()[0].disk().peek(0, 4096);
+            image.write(0, first_byte.map_or(superblock, |it| vec![it; 512]).into());
             stage.machine(A).drives()[0].disk().swap_medium(image);
             let value = stage.client(READER).get(KEY).await.expect("two members are well");
-            until("A is lost", || stage.map().seated(failing).is_lost()).await?;
+            until("A is gone", || stage.map().seated(failing).is_gone()).await?;
+            until("A is lost", || first_byte.is_some() || stage.map().seated(failing).is_lost())
+                .await?;
             [B, C].into_iter().for_each(|node| stage.restart(node));
             sleep(ms(5000)).await;
             assert_eq!(stage.client(READER).get(KEY).await, Ok(value));
