@@ -6,6 +6,7 @@ use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Layout, ms, until_nothing};
 
+use crate::hand_over::handing_over::rot_bytes;
 use crate::losses::remains::rot_a_leaf_at_a;
 use crate::stage::*;
 
@@ -128,5 +129,44 @@ fn the_members_do_not_wait_for_a_lost_disk_that_is_overwritten_while_it_hands_ov
         drive.disk().swap_medium(Image::default());
         drive.disk().flip_bit(0);
         until_nothing(async || Some(stage.client(READER).get(KEY).await.err()?.to_string())).await
+    });
+}
+
+/// A gives the same wrong superblocks for a while, and has the only good copy.
+#[test]
+fn a_disk_that_does_not_open_is_not_formatted_while_its_members_have_damage() {
+    let adjust = |it: &mut Layout| (it.formats_unasked, it.config.cache_bytes) = (false, 0);
+    holds_with(adjust, async |stage| {
+        sleep(ms(1500)).await;
+        let (kept, value) = (stage.disk(A).id, stage.client(READER).get(KEY).await);
+        let flip_superblocks = async || {
+            stage.machine(A).stop().await;
+            for offset in cairn_store::superblock_offsets(stage.layout.geometry.disk_bytes) {
+                let drive = stage.machine(A).drives().remove(0);
+                let (mut image, mut sector) = {
+                    let disk = drive.disk();
+                    (disk.snapshot(), disk.peek(offset, 512))
+                };
+                sector[500] ^= 1;
+                image.write(offset, sector.into());
+                drive.disk().swap_medium(image);
+            }
+            stage.machine(A).start();
+        };
+        flip_superblocks().await;
+        rot_bytes(&stage, &[B, C], &[50]).await;
+        stage.probe().await;
+        sleep(ms(5000)).await;
+        assert!(stage.disk(A).is_lost());
+        stage.machine(A).offer_drives();
+        sleep(ms(3000)).await;
+        assert_eq!(stage.disk(A).id, kept, "the last good copy is erased");
+
+        flip_superblocks().await;
+        until_nothing(async || {
+            let found = stage.client(READER).get(KEY).await;
+            (found != value).then(|| format!("{found:?}"))
+        })
+        .await
     });
 }

@@ -197,7 +197,7 @@ pub async fn rot_byte(stage: &Stage, nodes: &[NodeId], offset: usize) {
     rot_bytes(stage, nodes, &[offset]).await;
 }
 
-async fn rot_bytes(stage: &Stage, nodes: &[NodeId], offsets: &[usize]) {
+pub async fn rot_bytes(stage: &Stage, nodes: &[NodeId], offsets: &[usize]) {
     rot_bytes_of(stage, &stage.store_key(KEY), nodes, offsets).await;
 }
 

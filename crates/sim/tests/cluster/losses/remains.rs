@@ -351,6 +351,9 @@ fn members_that_have_crashed_do_not_wait_for_a_failed_drive_that_holds_no_disk_a
             [B, C].into_iter().for_each(|node| stage.restart(node));
             sleep(ms(5000)).await;
             assert_eq!(stage.client(READER).get(KEY).await, Ok(value));
+            if first_byte.is_some() {
+                stage.order(Operation::DeclareLost(vec![failing])).await?;
+            }
             stage.add_newcomer().await
         });
     }
