@@ -2,7 +2,7 @@
 
 use cairn_cluster::Operation;
 use cairn_map::NodeId;
-use cairn_sim::cluster::{Layout, ms, until};
+use cairn_sim::cluster::{Layout, until};
 
 use crate::stage::*;
 
@@ -17,7 +17,7 @@ fn a_spell_of_zeros_has_no_disk_taken_for_lost_or_formatted() {
     for (nodes, formats_unasked) in [(&[A][..], true), (&[A, B, C], true), (&[A, B, C], false)] {
         let adjust = move |layout: &mut Layout| {
             (layout.config.cache_bytes, layout.store.index_cache_bytes) = (0, 0);
-            (layout.formats_unasked, layout.upkeep.rebuild_after) = (formats_unasked, ms(20_000));
+            layout.formats_unasked = formats_unasked;
         };
         holds_with(adjust, async move |stage| {
             let value = stage.client(WRITER).put(KEY, 3000).await.expect("all is well");

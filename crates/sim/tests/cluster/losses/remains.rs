@@ -345,13 +345,14 @@ fn members_that_have_crashed_do_not_wait_for_a_failed_drive_that_holds_no_disk_a
             image.write(0, first_byte.map_or(superblock, |it| vec![it; 512]).into());
             stage.machine(A).drives()[0].disk().swap_medium(image);
             let value = stage.client(READER).get(KEY).await.expect("two members are well");
+            // No loss is ever recorded for a foreign drive.
+            let is_foreign = first_byte == Some(1);
             until("A is gone", || stage.map().seated(failing).is_gone()).await?;
-            until("A is lost", || first_byte.is_some() || stage.map().seated(failing).is_lost())
-                .await?;
+            until("A is lost", || is_foreign || stage.map().seated(failing).is_lost()).await?;
             [B, C].into_iter().for_each(|node| stage.restart(node));
             sleep(ms(5000)).await;
             assert_eq!(stage.client(READER).get(KEY).await, Ok(value));
-            if first_byte.is_some() {
+            if is_foreign {
                 stage.order(Operation::DeclareLost(vec![failing])).await?;
             }
             stage.add_newcomer().await
