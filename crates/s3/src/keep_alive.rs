@@ -5,8 +5,11 @@
 //!
 //! A client that takes a failed copy for a success may go on to delete the source, and some take any
 //! whole XML with `200` for one. So a late error's XML is left open. Its HTTP body is ended all the
-//! same: at a cut connection, AWS CLI 2 exits with 0 and JavaScript's SDK 2 hangs. HTTP/1.0, which
-//! proxies speak, gets no early answer: it has no chunks, so a crash would look like the body's end.
+//! same: at a cut connection, AWS CLI 2 exits with 0 and JavaScript's SDK 2 hangs.
+//!
+//! The answer declares its length, and is filled up to that with spaces. Chunks would end at any hop
+//! that speaks HTTP/1.0, beyond which this node's crash would look like the body's end. A length
+//! reaches the client.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -16,7 +19,7 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use hyper::header::CONTENT_TYPE;
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use s3s::{Body, HttpResponse};
 use tokio::time::timeout;
 
@@ -24,6 +27,11 @@ use crate::text;
 
 /// Nothing may come before it, not even a space.
 const DECLARATION: &[u8] = text::XML_DECLARATION.as_bytes();
+
+/// The length of every early answer. By default its spaces last for 11 hours, and then it is silent.
+const ANSWER_BYTES: usize = 8 << 10;
+/// What is kept of that for the result or the error, whose message is cut at 1 KiB.
+const ENDING_BYTES: usize = 4 << 10;
 
 /// In place of `</Error>`. Clients built on Apache Arrow's `object_store` see a failure only by
 /// the word `InternalError`.
@@ -40,23 +48,29 @@ pub async fn keep_waiting(
     if let Ok(response) = timeout(pause, &mut work).await {
         return response;
     }
-    let rest = stream::unfold(Some((work, late)), move |waiting| async move {
-        let (mut work, late) = waiting?;
-        Some(match timeout(pause, &mut work).await {
-            Ok(response) => (ending(late(response)), None),
-            Err(_) => (Bytes::from_static(b" "), Some((work, late))),
-        })
+    let waiting = Some((work, late, ANSWER_BYTES - DECLARATION.len()));
+    let rest = stream::unfold(waiting, move |waiting| async move {
+        let (mut work, late, left_bytes) = waiting?;
+        let response = match timeout(pause, &mut work).await {
+            Ok(response) => response,
+            Err(_) if left_bytes == ENDING_BYTES => work.await,
+            Err(_) => return Some((Bytes::from_static(b" "), Some((work, late, left_bytes - 1)))),
+        };
+        Some((ending(late(response), left_bytes), None))
     });
     let pieces = stream::iter([Bytes::from_static(DECLARATION)]).chain(rest);
     let frames = pieces.map(|piece| Ok::<_, Infallible>(Frame::data(piece)));
     let mut response = HttpResponse::new(Body::http_body_unsync(StreamBody::new(frames)));
     response.headers_mut().insert(CONTENT_TYPE, text::XML_TYPE);
+    response.headers_mut().insert(CONTENT_LENGTH, ANSWER_BYTES.into());
     response
 }
 
-fn ending(outcome: Result<Bytes, String>) -> Bytes {
+/// The spaces come first, so that a client which stops at the XML's end has read the whole body.
+fn ending(outcome: Result<Bytes, String>, left_bytes: usize) -> Bytes {
     let xml = outcome.unwrap_or_else(|error| error.replace("</Error>", END_OF_LATE_ERROR).into());
-    xml.slice_ref(xml.strip_prefix(DECLARATION).unwrap_or(&xml))
+    let xml = xml.strip_prefix(DECLARATION).unwrap_or(&xml);
+    [&b" ".repeat(left_bytes.saturating_sub(xml.len()))[..], xml].concat().into()
 }
 
 #[cfg(test)]
@@ -69,7 +83,10 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn only_a_slow_answer_gives_up_its_status_and_is_led_by_spaces() {
-        for (takes_s, status, spaces) in [(9, 201, ""), (11, 200, ""), (45, 200, "   ")] {
+        let most = ANSWER_BYTES - ENDING_BYTES - DECLARATION.len();
+        for (takes_s, status, spaces) in
+            [(9, 201, 0), (11, 200, 0), (45, 200, 3), (99_999, 200, most)]
+        {
             let work = tokio::time::sleep(Duration::from_secs(takes_s)).map(|()| {
                 let mut response = HttpResponse::new([DECLARATION, b"<Result/>"].concat().into());
                 *response.status_mut() = StatusCode::CREATED;
@@ -78,8 +95,12 @@ mod tests {
             let late = |response: HttpResponse| Ok(response.body().bytes().unwrap());
             let response = keep_waiting(work.boxed(), Duration::from_secs(10), late).await;
             assert_eq!(response.status(), status);
-            let xml = BodyExt::collect(response.into_body()).await.unwrap().to_bytes();
-            assert_eq!(xml, [DECLARATION, spaces.as_bytes(), b"<Result/>"].concat());
+            let pieces: Vec<_> =
+                response.into_body().into_data_stream().map(Result::unwrap).collect().await;
+            assert_eq!(pieces.iter().filter(|it| it[..] == *b" ").count(), spaces);
+            let width = if status == 200 { ANSWER_BYTES - DECLARATION.len() } else { 0 };
+            let result = format!("{:>width$}", "<Result/>");
+            assert_eq!(pieces.concat(), [DECLARATION, result.as_bytes()].concat());
         }
     }
 }

@@ -115,7 +115,8 @@ fn lint() -> Result<()> {
     let mypy = Client::Mypy.programs()?.join("mypy");
     let options = ["--strict", "--ignore-missing-imports", "--cache-dir=/dev/null"];
     run(Command::new(&mypy).args(options).arg("tools").current_dir(repository()))?;
-    let typed = ["--follow-imports=skip", "front_doors.py", "late_failures.py", "movers.py"];
+    let typed =
+        ["--follow-imports=skip", "front_doors.py", "hosts.py", "late_failures.py", "movers.py"];
     let folder = repository().join("crates/cairn/tests/s3");
     run(Command::new(&mypy).args(options).args(typed).current_dir(folder))?;
     // The older files of the audit, which these import, have no annotations.

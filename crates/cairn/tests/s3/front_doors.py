@@ -4,6 +4,7 @@ Under a fault any request may fail. What is judged is that nothing a client was 
 """
 
 import contextlib
+import http.client
 import itertools
 import os
 import select
@@ -21,7 +22,7 @@ from typing import Any
 
 import movers
 from botocore.exceptions import BotoCoreError, ClientError
-from long_copy import paused
+from long_copy import paused, without_a_quorum
 from support import CLUSTER, ENDPOINTS, KIB, MIB, BucketTest, client, client_without_retries, etag
 from wire import Answer, Request, Signed
 
@@ -115,17 +116,82 @@ class WithNoFault(DoorTest):
         for _ in ENDPOINTS:
             self.assert_has(door.get_object(**self.at("key"), ResponseCacheControl="c" * 7000), expected)
 
+    def test_a_page_comes_as_it_was_stored(self) -> None:
+        page = b'<p><!--# echo var="none" --></p>' * 100
+        self.put("key", page, ContentType="text/html")
+        got = Request("GET", client(DOOR).generate_presigned_url("get_object", self.at("key")), headers={"Accept-Encoding": "gzip"}).send()
+        self.assertEqual((got.headers["ETag"], got.headers["Content-Type"], got.body), (etag(page), "text/html", page))
+
     def test_a_body_with_no_length_needs_a_digest(self) -> None:
         self.put("key")
         chunked = {"Content-Length": None, "Transfer-Encoding": "chunked"}
         spent = Request("PUT", client(DOOR).generate_presigned_url("put_object", self.at("key")), b"0\r\n\r\n", chunked)
         self.assertEqual(spent.send().outcome, (411, "MissingContentLength"))
+        joined = Request("PUT", DOOR + spent.target, headers={"X-Forwarded-Transfer-Encoding": "chunked"})
+        self.assertEqual(joined.send().outcome, (411, "MissingContentLength"))
         self.assertEqual(self.held("key"), b"value")
         hashed = Signed("PUT", f"/{self.bucket}/key", b"new")
         hashed.address, hashed.body = spent.address, b"3\r\nnew\r\n0\r\n\r\n"
         hashed.headers |= chunked
         self.assertEqual(hashed.send().status, 200)
         self.assertEqual(self.held("key"), b"new")
+
+
+class CutCopy(DoorTest):
+    def test_an_early_200_does_not_look_whole_once_its_node_has_died(self) -> None:
+        self.put("source")
+        door = Request("GET", DOOR)
+        copy = Signed("PUT", f"/{self.bucket}/copy", headers=door.headers | {"x-amz-copy-source": f"{self.bucket}/source"})
+        copy.address = door.address
+        with without_a_quorum():
+            # One goes to each node, and only the first can answer.
+            connections = [self.enterContext(copy.begin()) for _ in ENDPOINTS]
+            answer = http.client.HTTPResponse(select.select(connections, [], [], 120)[0][0])
+            answer.begin()
+            kill_the_node()
+        self.assertEqual(answer.status, 200)
+        with contextlib.suppress(http.client.IncompleteRead):
+            # On a starved machine the node may give up before it is killed.
+            self.assertIn(b"<Error>", answer.read())
+
+
+class OverHttp2(DoorTest):
+    def send(self, body: bytes, headers: dict[str, str]) -> bytes:
+        """Puts it, and gives the answer's body. Frames are as in RFC 9113, and headers as in RFC 7541."""
+        data, head, settings, ends_stream, ends_head = 0, 1, 4, 1, 4
+
+        def frame(kind: int, flags: int, stream: int, payload: bytes) -> bytes:
+            return len(payload).to_bytes(3) + bytes([kind, flags]) + stream.to_bytes(4) + payload
+
+        def literal(text: str) -> bytes:
+            self.assertLess(len(text), 255)
+            return bytes([len(text)] if len(text) < 127 else [127, len(text) - 127]) + text.encode()
+
+        link = Request("PUT", client(DOOR).generate_presigned_url("put_object", self.at("key")))
+        fields = {":method": "PUT", ":scheme": "http", ":authority": link.headers["Host"], ":path": link.target} | headers
+        block = b"".join(b"\0" + literal(name) + literal(value) for name, value in fields.items())
+        frames = frame(settings, 0, 0, b"") + frame(head, ends_head, 1, block) + frame(data, ends_stream, 1, body)
+        with socket.socket(socket.AF_UNIX) as connection, connection.makefile("rb") as received:
+            connection.settimeout(120)
+            connection.connect(os.environ["CAIRN_HTTP_2"])
+            connection.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frames)
+            answer = b""
+            while True:
+                start = received.read(9)
+                kind, flags, payload = start[3], start[4], received.read(int.from_bytes(start[:3]))
+                if kind == data:
+                    answer += payload
+                if kind in (data, head) and flags & ends_stream:
+                    return answer
+
+    def test_a_body_needs_a_length(self) -> None:
+        self.put("key")
+        for rest in b"", b"the rest":
+            self.assertIn(b"<Code>MissingContentLength</Code>", self.send(rest, {}))
+            self.assertEqual(self.held("key"), b"value")
+        for body in b"", b"new":
+            self.assertEqual(self.send(body, {"content-length": str(len(body))}), b"")
+            self.assertEqual(self.held("key"), body)
 
 
 class SlowUpload(DoorTest):

@@ -6,7 +6,7 @@ use cairn_xtask::debian;
 use cairn_xtask::python::Client;
 
 use crate::harness::{Balancer, Cluster};
-use crate::{cluster, run_with};
+use crate::{cluster, run, run_with};
 
 fn path() -> (&'static str, OsString) {
     debian::install().unwrap();
@@ -33,6 +33,36 @@ fn clients_are_told_the_truth_through_haproxy() {
 #[test]
 fn clients_are_told_the_truth_through_nginx() {
     through(Balancer::nginx, &["AbandonedLong", "WithNoHealthCheck"]);
+}
+
+#[test]
+fn a_copy_whose_node_dies_is_cut_short_behind_a_proxy_that_speaks_http_1_0() {
+    let cluster = cluster(&["--set", "s3.stall_timeout_s=4"]);
+    let balancer = Balancer::nginx_behind_a_proxy(&cluster);
+    run_with("front_doors.CutCopy", &cluster, &[("CAIRN_DOOR", balancer.url.as_str().into())]);
+}
+
+#[test]
+fn a_spent_stream_is_not_stored_through_an_nginx_that_speaks_http_2() {
+    let cluster = cluster(&[]);
+    let balancer = Balancer::nginx_with_http_2(&cluster);
+    let socket = ("CAIRN_HTTP_2", cluster.folder().join("h2").into());
+    run_with(
+        "front_doors.OverHttp2",
+        &cluster,
+        &[("CAIRN_DOOR", balancer.url.as_str().into()), socket],
+    );
+}
+
+#[test]
+fn with_no_domain_a_host_that_may_name_a_bucket_leads_to_no_other() {
+    run("hosts.Hosts", &cluster(&[]));
+}
+
+#[test]
+#[should_panic(expected = "b'new' != b'value' : another key was overwritten")]
+fn known_issue_with_no_domain_a_key_that_begins_with_its_buckets_name_is_taken_for_another() {
+    run("hosts.SameNameTwice", &cluster(&[]));
 }
 
 #[test]

@@ -42,7 +42,7 @@ class LongCopy(BucketTest):
         with without_a_quorum():
             answer = http.client.HTTPResponse(copy.begin())
             answer.begin()
-        self.assertEqual((answer.status, answer.chunked), (200, True))
+        self.assertEqual((answer.status, answer.length), (200, 8192))
         body = answer.read()
         try:
             result = ElementTree.fromstring(body)

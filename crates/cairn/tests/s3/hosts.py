@@ -1,0 +1,55 @@
+"""Hosts that begin with a bucket's name, while `s3.domain` is not set."""
+
+from botocore.config import Config
+from intruders import Key
+from operations import WRITE
+from support import BucketTest, client
+from wire import Request, Signed
+
+REFUSED = (400, "InvalidRequest")
+
+
+class Hosts(BucketTest):  # type: ignore[misc]
+    def setUp(self) -> None:
+        super().setUp()
+        self.put("key")
+        self.path, self.named = f"/{self.bucket}/key", f"docs.{self.bucket}"
+        self.host = {"Host": f"{self.named}.example.test:9000"}
+
+    def test_a_request_that_may_mean_the_hosts_bucket_acts_on_no_other(self) -> None:
+        self.s3.create_bucket(Bucket=self.named)
+        requests = [("PUT", self.path), ("DELETE", self.path), ("GET", self.path), ("GET", "/"), ("GET", "/a.jpg"), ("PUT", "/done.txt")]
+        for host in self.host["Host"], f"{self.named.upper()}.localhost.":
+            for method, path in requests:
+                self.assertEqual(Signed(method, path, headers={"Host": host}).send().outcome, REFUSED, (method, path))
+        self.assert_holds("key", b"value")
+        self.assert_fails("404", self.s3.head_bucket, Bucket="done.txt")
+        self.assertEqual(Signed("DELETE", f"/{self.named}", headers=self.host).send().status, 204)
+
+    def test_a_key_does_not_shut_itself_out_by_creating_a_bucket(self) -> None:
+        self.assertEqual(Signed("PUT", f"/{self.named}", headers=self.host).send().outcome, REFUSED)
+        self.assertEqual(Signed("GET", self.path, headers=self.host).send().body, b"value")
+
+    def test_another_keys_bucket_shuts_nobody_out(self) -> None:
+        self.assertEqual(Signed("PUT", f"/{self.named}", **Key(creates=True).identity).send().status, 200)
+        for identity in {}, Key(WRITE, self.bucket).identity:
+            self.assertEqual(Signed("GET", self.path, headers=self.host, **identity).send().body, b"value")
+
+    def test_an_address_names_no_bucket(self) -> None:
+        self.s3.create_bucket(Bucket="127")
+        self.assertEqual(Signed("GET", self.path).send().body, b"value")
+
+    def test_who_has_no_key_cannot_tell_whether_a_host_names_a_bucket(self) -> None:
+        # Version 2 does not sign the host, so a link's holder can try any.
+        link = client(config=Config(signature_version="s3")).generate_presigned_url("get_object", self.at("key"))
+        self.s3.create_bucket(Bucket=self.named)
+        self.assertEqual(Request("GET", link, headers=self.host).send().body, b"value")
+        self.assertEqual(Request("GET", link.split("?")[0], headers=self.host).send().outcome, (403, "AccessDenied"))
+        self.assertEqual(Signed("GET", self.path, headers=self.host, secret_key="wrong").send().outcome, (403, "SignatureDoesNotMatch"))
+
+
+class SameNameTwice(BucketTest):  # type: ignore[misc]
+    def test_a_key_may_begin_with_its_buckets_name(self) -> None:
+        self.put("key")
+        Signed("PUT", f"/{self.bucket}/key", b"new", {"Host": f"{self.bucket}.example.test"}).send()
+        self.assertEqual(self.read("key"), b"value", "another key was overwritten")
