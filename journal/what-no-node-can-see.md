@@ -14,7 +14,7 @@ We had guessed that a request in HTTP/1.1 shows that chunks will reach the clien
 | Begin with an open element | Arrow's `object_store` does not parse the body. Nor could an error follow. |
 | **Declare a length, and fill it with spaces** | Every version of HTTP carries a length. |
 
-obstore lost its object in 4 of the tester's 4 runs before, and in 0 of 3 after. A client that never reads the body is still misled.
+obstore lost its object in 4 of the tester's 4 runs before, and in 0 of 3 after. Eleven clients read a filled result as a success, and a filled error as a failure. A client that never reads the body is still misled.
 
 ## A host outside the domain
 

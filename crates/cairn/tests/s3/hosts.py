@@ -32,7 +32,8 @@ class Hosts(BucketTest):  # type: ignore[misc]
 
     def test_another_keys_bucket_shuts_nobody_out(self) -> None:
         self.assertEqual(Signed("PUT", f"/{self.named}", **Key(creates=True).identity).send().status, 200)
-        for identity in {}, Key(WRITE, self.bucket).identity:
+        identities: list[dict[str, str]] = [{}, Key(WRITE, self.bucket).identity]
+        for identity in identities:
             self.assertEqual(Signed("GET", self.path, headers=self.host, **identity).send().body, b"value")
 
     def test_an_address_names_no_bucket(self) -> None:
