@@ -19,6 +19,9 @@ use serde_json::{Value, to_value};
 use super::Daemon;
 use crate::offline::current_version;
 
+/// A disk that takes longer for a small write would fail clients' writes too.
+const TRIAL_TIMEOUT: Duration = Duration::from_secs(8);
+
 /// Unless it says otherwise, an admin call is answered with the state of the node's disks afterwards.
 #[derive(Serialize, Deserialize)]
 pub enum AdminCall {
@@ -49,6 +52,10 @@ pub enum AdminCall {
     /// Answered with the version that is current on this disk, given the null version's key. It needs
     /// the third feature level.
     CurrentVersion(DiskId, Key),
+    /// Answered with some of this disk's disputed objects from this key on, and where to go on.
+    Disputed(DiskId, Key),
+    /// Answered with the disks that fail a trial, and how. It needs the third feature level.
+    ExerciseDisks,
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -73,7 +80,8 @@ impl AdminCall {
             Self::AdminUrl | Self::CurrentVersion(..) => 3,
             Self::IsFinishing => 1,
             Self::Identify | Self::IsStopping => 3,
-            Self::OpenMissingDisks => 30,
+            Self::ExerciseDisks => TRIAL_TIMEOUT.as_secs() + 2,
+            Self::OpenMissingDisks | Self::Disputed(..) => 30,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
         })
     }
@@ -113,7 +121,7 @@ impl Daemon {
         to_message(&outcome)
     }
 
-    async fn carry_out(&self, Addressed { to, admin_call }: Addressed) -> Result<Value> {
+    async fn carry_out(self: Arc<Self>, Addressed { to, admin_call }: Addressed) -> Result<Value> {
         let name = &self.config.name;
         ensure!(to == *name, "it does not run at its address, which is now that of {name}");
         let store = |disk| {
@@ -122,6 +130,9 @@ impl Daemon {
         match admin_call {
             AdminCall::Disks => {}
             AdminCall::OpenMissingDisks => self.open_missing_disks().await,
+            AdminCall::ExerciseDisks => {
+                return Ok(to_value(self.host()?.exercise_disks(TRIAL_TIMEOUT).await)?);
+            }
             AdminCall::Identify => return Ok(to_value(self.instance)?),
             AdminCall::AdminUrl => {
                 let listen = &self.config.listen;
@@ -136,6 +147,11 @@ impl Daemon {
             AdminCall::Stat(disk, key) => return Ok(to_value(store(disk)?.stat(key).await?)?),
             AdminCall::CurrentVersion(disk, null) => {
                 return Ok(to_value(current_version(&store(disk)?, &null).await?)?);
+            }
+            AdminCall::Disputed(disk, start) => {
+                let is_clear = self.host()?.disputes_on(disk).is_some_and(|it| it.is_empty());
+                let start = (!is_clear).then_some(start);
+                return Ok(to_value(super::disputed::page(&store(disk)?, start).await?)?);
             }
             AdminCall::Picture(cells) => {
                 let pictures = self.host()?.disks().into_iter().filter_map(|(path, state)| {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail};
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use ureq::http::Response;
@@ -13,9 +14,9 @@ use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, SendBody};
 
 use crate::admin::api::{
-    COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes,
-    SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VERIFY_PATH,
-    VersionName,
+    COMMANDS_PATH, Command, Done, JOBS_PATH, KEYS_PATH, KeyStatus, LOCATE_PATH, Location, NodeJobs,
+    Nodes, SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopScope, StopVerdict, USAGE_PATH, UsageReport,
+    VERIFY_PATH, VersionName,
 };
 use crate::admin::put_back::{self, Holdings, Request};
 use crate::daemon::Verification;
@@ -64,11 +65,15 @@ impl AdminClient {
         self.get(JOBS_PATH)
     }
 
+    pub(crate) fn keys(&self) -> Result<Vec<KeyStatus>> {
+        self.get(KEYS_PATH)
+    }
+
     pub(crate) fn usage(&self) -> Result<UsageReport> {
         self.get(USAGE_PATH)
     }
 
-    fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+    pub(super) fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         Ok(serde_json::from_str(&self.text_with_token(path)?)?)
     }
 
@@ -85,8 +90,13 @@ impl AdminClient {
         self.parse(request.header("authorization", &self.authorization).call())
     }
 
-    pub(crate) fn judge_stop(&self, Nodes { node, zone }: &Nodes) -> Result<StopVerdict> {
+    pub(crate) fn judge_stop(
+        &self,
+        Nodes { node, zone }: &Nodes,
+        scope: StopScope,
+    ) -> Result<StopVerdict> {
         let request = self.agent(QUESTION_TIMEOUT)?.get(format!("{}{SAFE_TO_STOP_PATH}", self.url));
+        let request = request.query("etcd_stays", scope.etcd_stays.to_string());
         let names = [("node", node), ("zone", zone)].into_iter();
         let request = request.query_pairs(names.filter_map(|(key, it)| Some((key, it.as_ref()?))));
         self.parse(request.header("authorization", &self.authorization).call())
@@ -102,6 +112,12 @@ impl AdminClient {
     pub fn execute(&self, command: &Command) -> Result<Done> {
         let request = self.agent(COMMAND_TIMEOUT)?.post(format!("{}{COMMANDS_PATH}", self.url));
         self.parse(request.header("authorization", &self.authorization).send_json(command))
+    }
+
+    /// For a call that may take as long as a command.
+    pub(super) fn put<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T> {
+        let request = self.agent(COMMAND_TIMEOUT)?.put(format!("{}{path}", self.url));
+        self.parse(request.header("authorization", &self.authorization).send_json(body))
     }
 
     pub(super) fn put_back(&self) -> Result<PutBackSession> {

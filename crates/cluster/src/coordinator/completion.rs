@@ -11,6 +11,7 @@ use cairn_store::{Attributes, Key, Version};
 
 use super::address::Address;
 use super::claim::{Claim, Ending, Proposer, Replaced, Write};
+use super::conditional::blind_to_markers;
 use super::quorum_read::Goal;
 use super::reserve::Author;
 use super::versions::Placement;
@@ -111,13 +112,15 @@ impl Coordinator {
             let record = self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
             let (versions, sizes) = found?;
             let size_bytes = sizes.iter().sum();
+            self.require_fit(&key, size_bytes).await?;
             // Too few larger uploads fit on a disk for their entries to fill its headroom.
             if size_bytes < self.node.config.min_part_bytes {
                 self.require_room_for_entry(&key, EntryFor::Ending).await?;
             }
             let (Placement { id: version_id, version, dating, .. }, only) = match condition {
                 Some(condition) => {
-                    let (placement, replaced) = self.place_if(&mut proposer, condition).await?;
+                    let (placement, replaced) =
+                        self.place_if(&mut proposer, &blind_to_markers(condition)).await?;
                     (placement, Some(Replaced::only(&replaced)))
                 }
                 None => {
@@ -137,7 +140,7 @@ impl Coordinator {
             };
             let extension = record.lock().into();
             let undated = Attributes { etag, parts: count, extension, ..Attributes::default() };
-            let attributes = self.attributes_of_claim(&key, version_id, undated, dating).await;
+            let attributes = self.attributes_of_claim(&key, version_id, undated, dating).await?;
             let write = Some(Write {
                 id: version_id,
                 version,

@@ -1,14 +1,36 @@
 //! Planned work: ending a maintenance on time, and judging whether nodes are safe to stop.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use cairn_map::{Change, Map, NodeId, Presence, registry};
+use cairn_map::{Change, DiskId, Map, NodeId, Presence, registry};
 
 use super::Host;
 use super::fitness::{Fault, place};
+use crate::OperationError;
 use crate::message::Answer;
 
+/// How far apart the clocks that date a maintenance may be, if there is no third to decide.
+const MAX_DISAGREEMENT_MS: u64 = 60_000;
+
 impl Host {
+    /// Its end is a time of day, which the right clocks will judge. So a wrong one must not choose it.
+    pub(super) async fn start_maintenance(
+        &self,
+        nodes: Vec<NodeId>,
+        limit: Duration,
+    ) -> Result<(), OperationError> {
+        let now_ms = match self.node.cluster_time().await {
+            Ok(it) if it.latest_ms - it.earliest_ms <= MAX_DISAGREEMENT_MS => it.latest_ms,
+            Ok(_) => return Err(OperationError::UnknownTime),
+            Err(_) => self.node.env.runtime.wall_ms(),
+        };
+        let until_ms = now_ms + limit.as_millis() as u64;
+        let start = |node| Change::StartMaintenance { node, until_ms };
+        let changes = nodes.into_iter().map(start).collect();
+        Ok(self.follower().propose_together(changes, |_| Ok(())).await??)
+    }
+
     /// Why requests could fail if `nodes` stopped now; nothing if they are safe to stop.
     ///
     /// The nodes that are `stopping` count as stopped. So do those in maintenance, or two operators
@@ -64,11 +86,47 @@ impl Host {
                 }
                 false => {
                     let fault = fault(disk).unwrap_or("has yet to catch up".into());
-                    format!("{count} partitions would need {place}, which {fault}")
+                    need(&map, disk, count, &fault)
                 }
             });
         }
         Ok(risks)
+    }
+
+    /// The same, for disks that seemed fit and have since shown these `faults`.
+    pub fn risks_from_faults(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+        faults: &BTreeMap<DiskId, String>,
+    ) -> Vec<String> {
+        let map = self.node.map();
+        let blockers = map.stop_blockers(nodes, |disk| !faults.contains_key(&disk)).into_iter();
+        blockers
+            .filter_map(|(disk, count)| Some(need(&map, disk, count, faults.get(&disk)?)))
+            .collect()
+    }
+
+    /// Why the registry would stop if the machines of `nodes` did. A machine is known by its address.
+    pub async fn risk_to_the_registry(
+        &self,
+        nodes: &BTreeSet<NodeId>,
+    ) -> Result<Option<String>, registry::Error> {
+        let (voters, map) = (self.node.env.registry.voters().await?, self.node.map());
+        let machine = |&id| map.node(id)?.address.parse::<std::net::SocketAddr>().ok();
+        let machines =
+            Vec::from_iter(nodes.iter().filter_map(machine).map(|it| it.ip().to_canonical()));
+        let (stopping, staying): (Vec<_>, Vec<_>) =
+            voters.iter().partition(|voter| voter.addresses.iter().any(|it| machines.contains(it)));
+        let left = staying.iter().filter(|it| it.answers).count();
+        let names = Vec::from_iter(stopping.iter().map(|it| it.name.as_str())).join(" and ");
+        Ok((!stopping.is_empty() && left <= voters.len() / 2).then(|| {
+            format!(
+                "etcd's member {names} runs there too, and only {left} of its {} members would be left that \
+                 answer at `registry.etcd`, so writes would fail; bring the others back first, or give \
+                 --etcd-stays if the machine and etcd keep running",
+                voters.len()
+            )
+        }))
     }
 
     /// Ends each maintenance whose time is up by most clocks.
@@ -90,13 +148,17 @@ impl Host {
     }
 }
 
+fn need(map: &Map, disk: DiskId, count: usize, fault: &str) -> String {
+    format!("{count} partitions would need {}, which {fault}", place(map, disk))
+}
+
 /// Asks for each node in maintenance that a rebuild waits for. A rebuild needs two members, so to
 /// give the node up would not help.
 pub(super) fn needed_nodes(map: &Map) -> impl Iterator<Item = String> {
     map.maintenance().filter_map(|(node, _)| {
         let away = map.disks_of(node).filter(|disk| disk.presence == Presence::Silent);
         let count = away
-            .flat_map(|disk| map.partitions_of(disk))
+            .flat_map(|disk| map.partitions_of(disk).filter(|(_, it)| it.seats.contains(&disk.id)))
             .filter(|(_, it)| it.seats.iter().any(|&seat| map.seated(seat).is_gone()))
             .count();
         let name = &map.node(node).filter(|_| count > 0)?.name;
