@@ -118,6 +118,7 @@ fn lint() -> Result<()> {
     let typed = [
         "--follow-imports=skip",
         "front_doors.py",
+        "hosts.py",
         "late_failures.py",
         "movers.py",
         "left_open.py",
