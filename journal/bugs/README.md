@@ -84,9 +84,17 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Through nginx, a stream that is tried again is still stored empty](nginx-gives-a-spent-stream-a-length.md) | fixed |
 | [Clocks that leap back destroy objects, uploads and default locks](clocks-that-leap-back.md) | **partly fixed** |
 | [Garbage collection believes a drive that reads as zeros for a while](garbage-collection-believes-a-drive-that-reads-as-zeros.md) | fixed |
-| [Through an nginx that speaks HTTP/2, a retried stream is stored empty](a-spent-stream-over-http-2.md) | **open** |
-| [Brief leaps back that recur for over a day end things early](leaps-back-that-recur.md) | **open** |
+| [Through an nginx that speaks HTTP/2, a retried stream is stored empty](a-spent-stream-over-http-2.md) | fixed |
+| [Brief leaps back that recur for over a day end things early](leaps-back-that-recur.md) | fixed |
 | [A lost disk erases a value after it has handed that over as salvage](a-lost-disk-erases-a-value-that-it-handed-over-as-salvage.md) | fixed |
+| [A backup lacks keys, rights and rules, and the sweep then ends the uploads that a rule kept](a-backup-lacks-keys-and-rules.md) | fixed |
+| [A rename destroys its object if a proxy that speaks HTTP/1.0 stands before the balancer](a-cut-copy-looks-whole-behind-two-proxies.md) | fixed |
+| [A disk with no timeline undoes a put, after the registry went back with its memory](a-disk-with-no-timeline-undoes-a-put.md) | **partly fixed** |
+| [Gets, scrubs and recovery believe a drive that reads as zeros for a while](a-drive-that-reads-as-zeros-is-believed.md) | fixed |
+| [With no `s3.domain`, a request that names its bucket in the host acts on another](a-host-names-a-bucket-with-no-domain.md) | **partly fixed** |
+| [A disk that was cut off sweeps away the last copy of a put into a removed bucket](a-last-copy-in-a-removed-bucket-is-swept.md) | **partly fixed** |
+| [`replace` erases the last good copy on a disk that cannot be read just then](replace-erases-the-last-good-copy.md) | **partly fixed** |
+| [A spell of wrong reads has intact disks recorded as lost](wrong-reads-lose-intact-disks.md) | fixed |
 
 ## Wrong answers
 
@@ -140,7 +148,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A bucket that was made again gets 404 from a node that was paused](a-bucket-that-was-made-again-is-denied.md) | fixed |
 | [`copy_cluster.py` says "0 failed" after leaving out versions and locks](a-copy-of-a-cluster-drops-versions.md) | fixed |
 | [While versioning is suspended, a copy of the null version onto its key is answered about the current version](a-copy-of-the-null-version-reads-the-current-one.md) | fixed |
-| [A failed put covers a later conditional put if it is handed over while fewer than two members vote](a-failed-put-is-handed-over-without-a-quorum.md) | **partly fixed** |
+| [A failed put covers a later conditional put if it is handed over while fewer than two members vote](a-failed-put-is-handed-over-without-a-quorum.md) | fixed |
 | [After the marker `null`, a listing repeats newer versions](a-null-marker-repeats-versions.md) | fixed |
 | [A put is dated before the conditional put that it replaces](a-put-is-dated-before-a-conditional-put.md) | fixed |
 | [A digest that is spoilt in memory outlasts restarts](a-spoilt-digest-outlasts-restarts.md) | fixed |
@@ -159,7 +167,12 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A null version that lands late is shown as current](a-late-null-version-is-shown-as-current.md) | fixed |
 | [A `put-back` that fails leaves an old version current, and says that it left the key](put-back-leaves-an-old-version-current.md) | fixed |
 | [`put-back` undoes later puts and deletes](put-back-undoes-later-writes.md) | fixed |
-| [After clocks that were long ahead are put right, a node that is still ahead gives wrong dates](the-last-wrong-clock-decides-dates.md) | **open** |
+| [After clocks that were long ahead are put right, a node that is still ahead gives wrong dates](the-last-wrong-clock-decides-dates.md) | **partly fixed** |
+| [`admin keys` leaves out a key that still works](admin-keys-shows-an-old-map.md) | fixed |
+| [Health probes hide the restore of a young snapshot of etcd](health-probes-hide-a-restore-of-etcd.md) | **partly fixed** |
+| [Empty keys and keys with a zero byte break listings and expiry](names-are-checked-in-some-places.md) | **partly fixed** |
+| [Our nginx file inherits `gzip on`, and true conditions get 412](nginx-compresses-objects.md) | fixed |
+| [`put-back` covers a delete marker that is written during its run](put-back-covers-a-concurrent-marker.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -259,14 +272,37 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Through nginx, an upload that outlasts its link gets 403](a-slow-upload-through-nginx-outlives-its-signature.md) | **open** |
 | [A bad leaf that is only read ahead is not rewritten](a-bad-leaf-that-is-read-ahead-is-not-rewritten.md) | fixed |
 | [One weak sector stops garbage collection, and so all writes](a-weak-sector-stops-garbage-collection.md) | fixed |
-| [An idle drive that fails only writes passes for a copy](an-idle-drive-that-fails-only-writes.md) | **open** |
-| [Only the controller's `status` has the registry's warnings](only-one-node-warns-of-the-registry.md) | **open** |
+| [An idle drive that fails only writes passes for a copy](an-idle-drive-that-fails-only-writes.md) | fixed |
+| [Only the controller's `status` has the registry's warnings](only-one-node-warns-of-the-registry.md) | fixed |
 | [A proxy passes for a member that etcd has lost](proxies-pass-for-lost-members-of-etcd.md) | **open** |
 | [Stray marks in the list of hosts make a second zone of one rack](stray-marks-make-a-second-zone.md) | fixed |
 | [Keys never settle if each pass meets a new epoch](a-new-epoch-voids-a-whole-pass.md) | fixed |
-| [A drained node whose drive is pulled counts as away](a-drained-node-with-no-drive-counts-as-away.md) | **open** |
+| [A drained node whose drive is pulled counts as away](a-drained-node-with-no-drive-counts-as-away.md) | fixed |
 | [A delete by id starves on slow drives](a-delete-by-id-starves-on-slow-drives.md) | fixed |
 | [A clock that is behind keeps versions whose retention has ended](a-slow-clock-keeps-unlocked-versions.md) | fixed |
+| [A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy](a-backup-of-0-1-0-diverges.md) | **partly fixed** |
+| [A cluster with no controller reads as whole](a-cluster-without-a-controller-is-whole.md) | fixed |
+| [A controller that reaches no peer keeps its lease](a-cut-off-controller-keeps-its-lease.md) | fixed |
+| [A repair that cannot succeed rewrites the disks for ever](a-hopeless-repair-rewrites-the-disks.md) | fixed |
+| [Listings fail or hang while versions are deleted by id](a-listing-follows-deletes-by-id.md) | fixed |
+| [A rebuild or move waits for the whole maintenance of its target](a-move-waits-for-a-maintenance.md) | fixed |
+| [A long run of delete markers makes a prefix unlistable](a-page-reads-every-marker.md) | **open** |
+| [A backup from just after growth is rebuilt with the map from before](a-rebuild-after-growth-takes-an-old-map.md) | fixed |
+| [A restored backup cannot be listed, and a disputed version under a lock cannot be settled](a-restored-backup-cannot-be-listed.md) | fixed |
+| [An `add` that fails or times out keeps a disk from rejoining](an-add-strands-a-disk.md) | fixed |
+| [A running node swaps a valid certificate for an expired one](an-expired-certificate-replaces-a-good-one.md) | fixed |
+| [An object that is too long for one member's extents is acknowledged](an-object-is-too-long-for-one-member.md) | **partly fixed** |
+| [Each short outage of etcd starts `rebuild_after` anew](each-new-controller-starts-the-timer-anew.md) | fixed |
+| [No alert fires for objects that are damaged on every disk, or for a full etcd](no-alert-for-lost-objects.md) | fixed |
+| [Requests within every stated limit are refused](ordinary-requests-are-refused.md) | fixed |
+| [`restore_folder.py` copies everything again on each run](restoring-a-folder-copies-again.md) | fixed |
+| [`safe-to-stop` approves beside a drive that has just hung](safe-to-stop-beside-a-hung-drive.md) | fixed |
+| [`safe-to-stop` approves of a stop that ends etcd's quorum](safe-to-stop-ends-etcds-quorum.md) | fixed |
+| [`setup` takes `::ffff:10.0.0.1` and `10.0.0.1` for two machines](setup-takes-one-address-for-two.md) | fixed |
+| [`status` blames lost writes for a divergence, and does not explain a damaged `settled.N`](status-gives-the-wrong-cause.md) | fixed |
+| [`status` says to replace every disk on a full file system](status-says-to-replace-disks-on-a-full-file-system.md) | fixed |
+| [Ten faults of the console](ten-faults-of-the-console.md) | fixed |
+| [With two clocks in reach, a wrong one prolongs a maintenance](two-clocks-prolong-a-maintenance.md) | fixed |
 
 ## Security
 
@@ -294,6 +330,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`/metrics` names buckets without the token](metrics-name-buckets-without-the-token.md) | fixed |
 | [Requests do what a policy denies, beside their own action](requests-need-fewer-actions-than-they-use.md) | fixed |
 | [With TLS, the limit on connections cuts off requests that are running](tls-limit-cuts-off-running-requests.md) | fixed |
+| [A policy takes a list for an object](a-policy-takes-a-list-for-an-object.md) | fixed |
+| [A Version 2 link honours conditions that it does not sign](a-version-2-link-carries-unsigned-conditions.md) | **partly fixed** |
+| [One bucket's changes fail other buckets' conditional writes](one-buckets-changes-fail-other-buckets-writes.md) | fixed |
 
 ## The checks themselves
 
