@@ -205,4 +205,5 @@ Only the first three entries were measured with the present rules for safety, or
 | [Recounting digests](recounting-digests.md) | Each scrub counts them again. |
 | [A batch shares its thread](a-batch-shares-its-thread.md) | Its names are matched with a policy in slices. |
 | [Reading the changed checks](reading-the-changed-checks.md) | Three were tightened, and one proof does not stand. |
+| [A second reading of eased tests](a-second-reading-of-eased-tests.md) | One had hidden a bug, and several excuses are too wide. |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | 2 to 3% of processor time. |
