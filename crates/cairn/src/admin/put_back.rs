@@ -33,6 +33,8 @@ pub struct Holdings {
     /// Whether the bucket's versioning is enabled.
     pub keeps_versions: bool,
     pub versions: Vec<Held>,
+    /// On the first page, the [`Request::over`] of a write that follows these.
+    pub current: Option<String>,
     /// The version after which the next page begins.
     pub next: Option<String>,
 }
@@ -49,7 +51,7 @@ pub struct Held {
 pub struct Request {
     pub bucket: String,
     pub key: String,
-    /// The order of the current object, if there is one. Nothing is written over another.
+    /// The order of the current object or marker, if there is one. Nothing is written over another.
     pub over: Option<String>,
     /// Whether the sender counts on versioning being enabled.
     pub keep_versions: bool,
@@ -75,17 +77,19 @@ async fn holdings(
     let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
     let held = |version_id| held(coordinator, &bucket, Address { name: &name.key, version_id });
     let (mut versions, mut next) = (Vec::from_iter(held(None).await?), None);
+    let mut current = versions.first().and_then(|it| it.order.clone());
     // A listing asks every partition, so it is made only where it can find more.
     if bucket.settings.versioning.has_versions() && !versions.is_empty() {
         let listed;
         (listed, next) = versions_of(coordinator, &bucket, &name).await?;
+        current = listed.first().map(|it| order_of(&it.info));
         versions.clear();
         for version in listed {
             versions.extend(held(Some(version.info.version_id)).await?);
         }
     }
     let keeps_versions = bucket.settings.versioning == Versioning::Enabled;
-    Ok(Json(Holdings { keeps_versions, versions, next }))
+    Ok(Json(Holdings { keeps_versions, versions, current, next }))
 }
 
 async fn held(
@@ -144,8 +148,9 @@ async fn write_from(daemon: &Daemon, pieces: &mut BodyDataStream) -> Answer<Opti
     let bucket = coordinator.bucket(&bucket).await.map_err(refused)?;
     let is_unchanged = |current: Option<&ObjectInfo>| current.map(order_of) == over;
     let Some((description, sha256)) = object else {
-        let delete = coordinator.delete_if(&bucket, &key, &is_unchanged);
-        return write(coordinator, &bucket, keep_versions, delete).await.map(|_| None);
+        let delete = coordinator.delete_if_current(&bucket, &key, &is_unchanged);
+        let deletion = write(coordinator, &bucket, keep_versions, delete).await?;
+        return Ok(deletion.marker.map(|it| it.to_string()));
     };
 
     let (size_bytes, lock) = (description.size_bytes, description.lock);
@@ -161,7 +166,7 @@ async fn write_from(daemon: &Daemon, pieces: &mut BodyDataStream) -> Answer<Opti
     if hex::encode(digest.finish()) != sha256 {
         return Err(bad("its file has changed since it was exported"));
     }
-    let commit = put.commit_if(attributes.etag, metadata, &is_unchanged);
+    let commit = put.commit_if_current(attributes.etag, metadata, &is_unchanged);
     write(coordinator, &bucket, keep_versions, commit).await.map(|it| Some(order_of(&it)))
 }
 

@@ -12,7 +12,8 @@ import time
 from datetime import UTC, datetime
 from pathlib import Path
 
-from support import MIB, BucketTest, client
+from support import CLUSTER, MIB, BucketTest, client
+from wire import Request, ask_admin
 
 OLD = json.loads(Path(os.environ["CAIRN_OLD_CLUSTER"]).read_text())
 old = client(OLD["nodes"][1]["s3"], aws_access_key_id=OLD["access_key"], aws_secret_access_key=OLD["secret_key"])
@@ -188,6 +189,26 @@ class Versions(ExportTest):
         self.s3.put_object_lock_configuration(Bucket=self.bucket, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
         self.put_back((1, 0, 0), "--overwrite", "--only", f"{self.bucket}/trimmed")
         self.assertEqual(facts(self.s3, self.bucket)["trimmed"], exported["trimmed"])
+
+    def test_a_marker_that_is_written_during_the_run_is_not_covered(self) -> None:
+        def look() -> str | None:
+            held = ask_admin(f"/v1/put-back?bucket={self.bucket}&key=k", CLUSTER["admin_token"])
+            return json.loads(held.body).get("current")
+
+        def write(over: str | None) -> tuple[int, bytes]:
+            line = json.dumps({"bucket": self.bucket, "key": "k", "over": over, "keep_versions": True, "object": None})
+            headers = {"Authorization": f"Bearer {CLUSTER['admin_token']}"}
+            answer = Request("PUT", CLUSTER["nodes"][0]["admin"] + "/v1/put-back", headers=headers, body=f"{line}\n".encode()).send()
+            return answer.status, answer.body
+
+        self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"})
+        for _ in "over nothing", "over a marker":
+            seen = look()
+            self.s3.delete_object(**self.at("k"))
+            self.assertNotEqual(write(seen)[0], 200)
+        status, written = write(look())
+        self.assertEqual((status, write(json.loads(written))[0]), (200, 200))
+        self.assertEqual(len(facts(self.s3, self.bucket)["k"]), 4)
 
 
 class EarlierRelease(ExportTest):

@@ -11,6 +11,7 @@ use cairn_store::{Attributes, Key, Version};
 
 use super::address::Address;
 use super::claim::{Claim, Ending, Proposer, Replaced, Write};
+use super::conditional::blind_to_markers;
 use super::quorum_read::Goal;
 use super::reserve::Author;
 use super::versions::Placement;
@@ -117,7 +118,8 @@ impl Coordinator {
             }
             let (Placement { id: version_id, version, dating, .. }, only) = match condition {
                 Some(condition) => {
-                    let (placement, replaced) = self.place_if(&mut proposer, condition).await?;
+                    let (placement, replaced) =
+                        self.place_if(&mut proposer, &blind_to_markers(condition)).await?;
                     (placement, Some(Replaced::only(&replaced)))
                 }
                 None => {

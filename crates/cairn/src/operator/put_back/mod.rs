@@ -168,7 +168,7 @@ impl PutBackArgs {
         let steps = plan::steps(lines, &held, self.leave)?;
         // The node checks each file too, but too late for the writes before it.
         steps.iter().skip(1).try_for_each(|line| self.check_file(line))?;
-        let mut over = held.versions.first().and_then(|it| it.order.clone());
+        let mut over = held.current.clone();
         for (done, line) in steps.iter().enumerate() {
             let object = line.description.clone().zip(line.sha256.clone());
             let request = Request {

@@ -143,7 +143,8 @@ mod tests {
             order: None,
             description: description(it),
         });
-        let held = Holdings { keeps_versions, versions: versions.collect(), next: None };
+        let held =
+            Holdings { keeps_versions, versions: versions.collect(), current: None, next: None };
         Some(steps(&lines, &held, leave).ok()?.iter().map(|it| &*it.order).collect())
     }
 
