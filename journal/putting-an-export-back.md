@@ -26,7 +26,28 @@ A second run must add nothing, or it would pile up locked copies. With new ids, 
 so a value that was put twice comes back twice. After an older version is written, the newest is written again, to be current.
 A test cuts a run short after every step, for all histories of up to four versions.
 
-A delete in a bucket without versions leaves nothing lasting. So an object that only the other side deleted comes back, and the manual says so.
+A delete in a bucket without versions leaves nothing lasting. At first, whatever the other side had deleted came back, and the manual said so. [That destroyed live objects](bugs/put-back-undoes-the-kept-sides-deletes.md).
+
+## Whose write a line is
+
+| Way | Outcome |
+|---|---|
+| Look for the cluster's tombstone | Ruled out. It is swept once a floor passes it, and the runbook replaces a disk first. |
+| Compare dates | Ruled out. Nothing records when the backup was taken, and clocks may be wrong. |
+| One parting, from the map's own timeline | Ruled out. The map may have been rebuilt from a copy of the side that then diverged. |
+| One parting, from the nearest history that the rebuild admitted | Ruled out. Another disk of the diverged side may have been admitted, in other partitions. |
+| **For each partition, how far any admitted history has had the disk's writes** | Built, in `admin/parting.rs`. The map has all that it needs. |
+
+A backup of running machines falls within an epoch, so a write of a shared epoch may still be one side's alone. Three things follow:
+
+- A line of a shared epoch that the cluster lacks is named, and not skipped. The cluster may also have lost it.
+- An object of a shared epoch in the cluster is not destroyed unasked. The message says that only the disk's side seems to have written the key.
+- A line of a shared epoch is skipped if the cluster has a higher write of that version, whatever the flags. The cluster would have ordered them so, had it admitted the disk.
+
+A change of tags or of a lock counts as old as the write that it stands on, or it would bring deleted bytes back. Without versioning, a conditional put over an old value looks the same, and is named too.
+After a second rebuild, or with no timeline, nothing may be known to be the disk's own. All that is missing then takes `--disputed`.
+
+The disk's deletes are named and not repeated, since `put-back` should destroy nothing by itself. Those whose tombstones were swept could be found by listing the cluster against the disk's floors. That was not built.
 
 ## Flushing
 

@@ -7,6 +7,7 @@ mod commands;
 mod console;
 mod maintenance;
 mod objects;
+pub mod parting;
 mod plots;
 pub mod put_back;
 mod service;

@@ -1,6 +1,7 @@
 //! The node's side of `cairn admin put-back`: saying what a key holds, and writing an object as an
 //! export describes it. S3 could not carry all of that, such as the ETag of an upload in parts.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use aws_lc_rs::digest::{self, SHA256};
@@ -10,26 +11,42 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use bytes::BytesMut;
-use cairn_cluster::{Address, ByteRange, Coordinator, Description, Error, ObjectInfo, VersionId};
-use cairn_map::{Bucket, Versioning};
+use cairn_cluster::{
+    Address, ByteRange, Coordinator, Description, Error, ObjectInfo, VersionId, key, read_label,
+};
+use cairn_map::{Bucket, PartitionId, Versioning};
 use cairn_s3::ObjectDescription;
+use cairn_store::{Label, Version};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::api::VersionName;
 use super::objects::{next_piece, receive, refused, versions_of, write};
+use super::parting::Parting;
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
+use crate::offline::listing::History;
 
 /// A get gives [`Holdings`]. A put takes a line with a [`Request`] and then the object's bytes, and
-/// gives the [`Request::over`] of the next.
+/// gives the [`Request::over`] of the next. A post takes a [`History`], and gives a [`Comparison`].
 pub const PATH: &str = "/v1/put-back";
 
 const LONGEST_REQUEST_BYTES: usize = 1 << 20;
 
-/// One page of a key's versions, newest first.
+/// How the cluster stands to an exported disk.
 #[derive(Serialize, Deserialize)]
+pub struct Comparison {
+    /// `None` if the disk is another cluster's.
+    pub parting: Option<Parting>,
+    /// Their ids, by name.
+    pub buckets: BTreeMap<String, u64>,
+    pub removed_buckets: BTreeSet<u64>,
+}
+
+/// One page of a key's versions, newest first.
+#[derive(Default, Serialize, Deserialize)]
 pub struct Holdings {
+    pub partition: PartitionId,
     /// Whether the bucket's versioning is enabled.
     pub keeps_versions: bool,
     pub versions: Vec<Held>,
@@ -42,6 +59,8 @@ pub struct Holdings {
 #[derive(Serialize, Deserialize)]
 pub struct Held {
     pub version_id: String,
+    /// Its last write.
+    pub write: Version,
     /// See [`order_of`]. This and the next are `None` for a delete marker.
     pub order: Option<String>,
     pub description: Option<ObjectDescription>,
@@ -50,6 +69,8 @@ pub struct Held {
 #[derive(Serialize, Deserialize)]
 pub struct Request {
     pub bucket: String,
+    /// Nothing is written to another bucket that has taken the name.
+    pub bucket_id: Option<u64>,
     pub key: String,
     /// The order of the current object or marker, if there is one. Nothing is written over another.
     pub over: Option<String>,
@@ -66,7 +87,17 @@ pub fn order_of(info: &ObjectInfo) -> String {
 
 /// These need the token.
 pub(super) fn routes() -> Router<Arc<Daemon>> {
-    Router::new().route(PATH, get(holdings).put(put_back))
+    Router::new().route(PATH, get(holdings).put(put_back).post(compare))
+}
+
+async fn compare(State(daemon): Shared, Json(disk): Json<History>) -> Answer<Json<Comparison>> {
+    let map = daemon.host().map_err(unavailable)?.coordinator().node().map();
+    let ours = read_label(Label(disk.label), map.cluster());
+    Ok(Json(Comparison {
+        parting: ours.map(|_| Parting::find(&map, disk.timeline.as_ref())),
+        buckets: map.buckets().map(|it| (it.name.clone(), it.id.0)).collect(),
+        removed_buckets: map.removed_buckets().iter().map(|it| it.0).collect(),
+    }))
 }
 
 async fn holdings(
@@ -85,11 +116,15 @@ async fn holdings(
         current = listed.first().map(|it| order_of(&it.info));
         versions.clear();
         for version in listed {
-            versions.extend(held(Some(version.info.version_id)).await?);
+            let (found, write) = (held(Some(version.info.version_id)).await?, version.info.version);
+            versions.extend(found.map(|it| Held { write, ..it }));
         }
     }
     let keeps_versions = bucket.settings.versioning == Versioning::Enabled;
-    Ok(Json(Holdings { keeps_versions, versions, current, next }))
+    let object = key::object(&bucket, &name.key).map_err(refused)?;
+    let partition = key::partition(&coordinator.node().map(), &object);
+    let partition = partition.ok_or_else(|| refused(Error::Unavailable))?;
+    Ok(Json(Holdings { partition, keeps_versions, versions, current, next }))
 }
 
 async fn held(
@@ -107,12 +142,15 @@ async fn held(
             );
             Ok(Some(Held {
                 version_id: info.version_id.to_string(),
+                write: info.version,
                 order: Some(order_of(&info)),
                 description,
             }))
         }
         Err(Error::DeleteMarker { version_id, .. }) => {
-            Ok(Some(Held { version_id: version_id.to_string(), order: None, description: None }))
+            // Only a listing tells the write of a marker.
+            let (version_id, write) = (version_id.to_string(), Version::default());
+            Ok(Some(Held { version_id, write, order: None, description: None }))
         }
         Err(Error::NoSuchKey | Error::NoSuchVersion) => Ok(None),
         Err(error) => Err(refused(error)),
@@ -139,13 +177,16 @@ async fn write_from(daemon: &Daemon, pieces: &mut BodyDataStream) -> Answer<Opti
             &piece.ok_or_else(|| bad("begin with a line of JSON, of at most 1 MiB"))?,
         );
     };
-    let Request { bucket, key, over, keep_versions, object } =
+    let Request { bucket, bucket_id, key, over, keep_versions, object } =
         serde_json::from_slice(&line).map_err(bad)?;
     if key.is_empty() {
         return Err(bad("the key is empty"));
     }
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = coordinator.bucket(&bucket).await.map_err(refused)?;
+    if bucket_id.is_some_and(|it| it != bucket.id.0) {
+        return Err(refused(Error::NoSuchBucket));
+    }
     let is_unchanged = |current: Option<&ObjectInfo>| current.map(order_of) == over;
     let Some((description, sha256)) = object else {
         let delete = coordinator.delete_if_current(&bucket, &key, &is_unchanged);

@@ -36,6 +36,25 @@ impl CurrentVersions {
     }
 }
 
+/// Whether a lost leaf of the index may have had a newer version of its name than that at `key`.
+pub async fn may_have_lost_a_newer(store: &Handle, key: &Key) -> Result<bool> {
+    let null = key::null_of(key);
+    let versions = key::versions_of(&null);
+    let end = if *key == null { versions.end } else { key.clone() };
+    let read = async {
+        store.stat(null.clone()).await?;
+        let mut next = Some(versions.start).filter(|start| *start < end);
+        while let Some(start) = next {
+            next = store.scan(start, Some(end.clone()), PAGE_ENTRIES).await?.next;
+        }
+        Ok(false)
+    };
+    match read.await {
+        Err(Error::Unknown) => Ok(true),
+        read => Ok(read?),
+    }
+}
+
 /// Of the name whose null version is at `null`.
 pub async fn current_version(store: &Handle, null: &Key) -> Result<VersionId> {
     let value = store.stat(null.clone()).await?.filter(|it| it.object.is_some());

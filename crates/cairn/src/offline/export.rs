@@ -9,13 +9,17 @@ use anyhow::{Context, Result};
 use aws_lc_rs::digest::{self, SHA256};
 use bytes::Bytes;
 use cairn_cluster::key::{self, Kind, Parsed};
-use cairn_cluster::{Description, VersionId, read_catalog};
-use cairn_map::CatalogEntry;
+use cairn_cluster::{Description, VersionId, read_catalog, read_timeline};
+use cairn_map::{BucketId, CatalogEntry};
 use cairn_s3::ObjectDescription;
-use cairn_store::{Error, Handle, Key};
+use cairn_store::{Error, Handle, Key, Label, Version};
 use serde::Serialize;
 
-use super::listing::{ExportedBucket, LIST_FILE, Line, SUMMARY_FILE, Summary};
+use super::current::may_have_lost_a_newer;
+use super::listing::{
+    ABSENT_FILE, Absence, Absent, ExportedBucket, HISTORY_FILE, History, LIST_FILE, Line,
+    SUMMARY_FILE, Summary,
+};
 use super::{Found, describe, read};
 use crate::admin::put_back::order_of;
 
@@ -27,6 +31,7 @@ pub struct Export {
     catalog: BTreeSet<CatalogEntry>,
     folder: PathBuf,
     list: BufWriter<File>,
+    absent: BufWriter<File>,
     summary: Summary,
     remarks: Remarks,
 }
@@ -63,15 +68,23 @@ impl Remarks {
 }
 
 impl Export {
-    pub async fn begin(store: &Handle, folder: &Path) -> Result<Self> {
+    pub async fn begin(store: &Handle, label: Label, folder: &Path) -> Result<Self> {
         fs::create_dir(folder)
             .with_context(|| format!("--export needs a new folder: {}", folder.display()))?;
+        let timeline = match read_timeline(store).await {
+            Err(Error::Unknown) => None,
+            timeline => timeline?,
+        };
+        let list = BufWriter::new(File::create(folder.join(LIST_FILE))?);
+        let history = serde_json::to_string(&History { label: label.0, timeline })?;
+        fs::write(folder.join(HISTORY_FILE), history)?;
         Ok(Self {
             store: store.clone(),
             catalog: read_catalog(store).await?,
             folder: folder.into(),
-            list: BufWriter::new(File::create(folder.join(LIST_FILE))?),
-            summary: Summary { lines: 0, buckets: BTreeMap::new() },
+            list,
+            absent: BufWriter::new(File::create(folder.join(ABSENT_FILE))?),
+            summary: Summary { lines: 0, absent: 0, buckets: BTreeMap::new() },
             remarks: Remarks::default(),
         })
     }
@@ -79,8 +92,8 @@ impl Export {
     /// Saves an object or a delete marker. Returns whether it is intact.
     pub async fn save(&mut self, key: &Parsed<'_>, found: &Found) -> Result<bool> {
         let info = found.info();
-        let bucket = self.summary.buckets.entry(key.bucket.0);
-        let bucket = bucket.or_insert_with(|| ExportedBucket::find(key.bucket, &self.catalog));
+        let bucket = self.bucket(key.bucket);
+        let has_versions = bucket.has_versions || info.version_id != VersionId::Null;
         let mut line = Line {
             bucket: key.bucket.0,
             bucket_name: bucket.name.clone(),
@@ -91,6 +104,7 @@ impl Export {
             version_id: info.version_id.to_string(),
             current: found.is_current,
             order: order_of(&info),
+            write: info.version,
             ..Line::default()
         };
         if !info.is_marker() {
@@ -102,6 +116,9 @@ impl Export {
             };
             let Some(metadata) = read(&self.store, &found.key, write).await? else {
                 fs::remove_file(self.folder.join(path))?;
+                if found.is_current {
+                    self.note_absent(&found.key, found.version, Absence::Damaged)?;
+                }
                 return Ok(false);
             };
             self.remarks.numbered_files += u64::from(path.starts_with(NUMBERED));
@@ -115,7 +132,35 @@ impl Export {
         }
         writeln!(self.list, "{}", serde_json::to_string(&line)?)?;
         self.summary.lines += 1;
+        if has_versions
+            && found.is_current
+            && may_have_lost_a_newer(&self.store, &found.key).await?
+        {
+            self.note_absent(&found.key, found.version, Absence::IndexLost)?;
+        }
         Ok(true)
+    }
+
+    /// Lists the version at `key` as absent, if that is an object's.
+    pub fn note_absent(&mut self, key: &Key, write: Version, why: Absence) -> Result<()> {
+        let Some(parsed) = Parsed::of(key).filter(|it| it.kind.is_exported()) else {
+            return Ok(());
+        };
+        let absent = Absent {
+            why,
+            bucket: parsed.bucket.0,
+            bucket_name: self.bucket(parsed.bucket).name.clone(),
+            key: String::from_utf8_lossy(parsed.name).into(),
+            version_id: key::version_id(key).to_string(),
+            write,
+        };
+        writeln!(self.absent, "{}", serde_json::to_string(&absent)?)?;
+        self.summary.absent += 1;
+        Ok(())
+    }
+
+    fn bucket(&mut self, id: BucketId) -> &ExportedBucket {
+        self.summary.buckets.entry(id.0).or_insert_with(|| ExportedBucket::find(id, &self.catalog))
     }
 
     /// Notes a value that is neither an object nor a delete marker.
@@ -129,6 +174,7 @@ impl Export {
 
     /// Makes it all durable, as the disk may be erased next.
     pub fn finish(mut self) -> Result<Remarks> {
+        self.absent.flush()?;
         // The list was opened first, so this also reports a failed write of any other file.
         rustix::fs::syncfs(self.list.into_inner()?)?;
         let mut summary = File::create_new(self.folder.join(SUMMARY_FILE))?;

@@ -3,12 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use cairn_map::{BucketId, CatalogEntry, Setting};
+use cairn_map::{BucketId, CatalogEntry, Setting, Timeline};
 use cairn_s3::ObjectDescription;
+use cairn_store::Version;
 use serde::{Deserialize, Serialize};
 
 /// Has a [`Line`] for each object, version and delete marker.
 pub const LIST_FILE: &str = "objects.jsonl";
+/// Has a line for each version that is [`Absent`].
+pub const ABSENT_FILE: &str = "absent.jsonl";
+/// Has the [`History`].
+pub const HISTORY_FILE: &str = "history.json";
 /// Has the [`Summary`]. It is written once all else is flushed, so an export that has it is finished.
 pub const SUMMARY_FILE: &str = "export.json";
 
@@ -16,14 +21,26 @@ pub const SUMMARY_FILE: &str = "export.json";
 pub struct Summary {
     /// How many the list has.
     pub lines: u64,
+    /// How many versions are absent.
+    pub absent: u64,
     /// By id.
     pub buckets: BTreeMap<u64, ExportedBucket>,
 }
 
+/// Which cluster the disk is of, and which history of that.
+#[derive(Serialize, Deserialize)]
+pub struct History {
+    pub label: [u8; 32],
+    /// `None` if it is damaged, or the disk is of a release that kept none.
+    pub timeline: Option<Timeline>,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub struct ExportedBucket {
-    /// `None` if the disk's catalog lacks it.
+    /// Where its objects are to go. An operator may change it.
     pub name: Option<String>,
+    /// `None` if the disk's catalog lacks it.
+    pub name_on_disk: Option<String>,
     pub grouping_depth: u8,
     pub has_versions: bool,
     pub has_object_lock: bool,
@@ -49,7 +66,7 @@ impl ExportedBucket {
                 _ => {}
             }
         }
-        found
+        Self { name_on_disk: found.name.clone(), ..found }
     }
 }
 
@@ -67,8 +84,38 @@ pub struct Line {
     pub current: bool,
     /// Sorts the versions of a key, oldest first.
     pub order: String,
+    /// The last write of this version, which may have changed only its tags or its lock.
+    pub write: Version,
     /// Of the file, in hexadecimal.
     pub sha256: Option<String>,
     /// `None` for a delete marker, and if only the bytes could be saved.
     pub description: Option<ObjectDescription>,
+}
+
+/// A version that the disk knows of, and that has no [`Line`].
+#[derive(Serialize, Deserialize)]
+pub struct Absent {
+    pub why: Absence,
+    pub bucket: u64,
+    pub bucket_name: Option<String>,
+    pub key: String,
+    pub version_id: String,
+    pub write: Version,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Absence {
+    /// The disk still has its tombstone.
+    Deleted,
+    /// It is its key's newest, and cannot be read.
+    Damaged,
+    /// A lost leaf of the index may have had a newer version than the one that is named.
+    IndexLost,
+}
+
+impl Absent {
+    pub fn is_deleted(&self) -> bool {
+        self.why == Absence::Deleted
+    }
 }

@@ -17,9 +17,10 @@ use crate::admin::api::{
     SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VERIFY_PATH,
     VersionName,
 };
-use crate::admin::put_back::{self, Holdings, Request};
+use crate::admin::put_back::{self, Comparison, Holdings, Request};
 use crate::daemon::Verification;
 use crate::manifest::{Manifest, ManifestNode};
+use crate::offline::listing::History;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(20);
@@ -165,6 +166,12 @@ impl std::fmt::Display for InDoubt {
 }
 
 impl PutBackSession {
+    pub fn compare(&self, disk: &History) -> Result<Comparison> {
+        let request = self.agent.post(&self.url);
+        self.client
+            .parse(request.header("authorization", &self.client.authorization).send_json(disk))
+    }
+
     /// With all the key's versions.
     pub fn holdings(&self, bucket: &str, key: &str) -> Result<Holdings> {
         let page = |after: Option<String>| {

@@ -101,7 +101,7 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
     let (client, status) = connect(&args)?;
     match &args.action {
         Action::SafeToStop(question) => return question.run(&args, &client),
-        Action::PutBack(export) => return export.run(&args, &client, &status),
+        Action::PutBack(export) => return export.run(&args, &client),
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),

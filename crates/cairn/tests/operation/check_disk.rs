@@ -6,6 +6,7 @@ use std::process::Command;
 
 use bytes::Bytes;
 use cairn_cluster::key::{self, Kind};
+use cairn_cluster::{Position, VersionId};
 use cairn_disk::Options;
 use cairn_store::{Block, Geometry, Handle, Header, Key, Label, Start, Version};
 use futures::executor::block_on;
@@ -90,6 +91,23 @@ fn the_objects_beyond_a_lost_leaf_are_exported_and_the_loss_is_reported() {
 }
 
 #[test]
+fn an_export_says_whose_newest_version_a_lost_leaf_may_have_had() {
+    let version = |counter, mark: &[u8; 8]| {
+        // A key has its position inverted.
+        let position =
+            Position { counter, writer: !u64::from_be_bytes(*mark), ..Position::default() };
+        (key::register(&object_key("k"), VersionId::Own(position)), "body".into())
+    };
+    let older = (1..2000).map(|counter| version(counter, b"an older"));
+    let image = Image::of(older.chain([version(2000, b"-newest-")]));
+    image.rot("-newest-");
+    image.export();
+    let absent = fs::read(image.0.path().join("export/absent.jsonl")).unwrap();
+    let absent: Value = serde_json::from_slice(&absent).unwrap();
+    assert_eq!((&absent["key"], &absent["why"]), (&json!("k"), &json!("index_lost")));
+}
+
+#[test]
 fn damage_to_what_is_not_an_object_is_reported_too() {
     let object = object_key("k");
     let with_tail = |bytes: usize| Bytes::from([&object[..], &vec![0; bytes]].concat());
@@ -153,6 +171,7 @@ fn an_export_is_flushed_before_it_is_marked_as_finished_and_so_is_the_mark() {
     calls.dedup();
     let (list, mark) = ("/objects.jsonl", "/export.json");
     let expected = [
+        ("write", "/history.json"),
         ("write", "/bucket-1/k"),
         ("write", list),
         ("syncfs", list),

@@ -21,13 +21,21 @@ fn contents(folder: &Path) -> Vec<Vec<u8>> {
         .collect()
 }
 
-#[test]
-fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
+/// When a test may write.
+enum Stage {
+    BeforeTheBackup,
+    DivergedSide,
+    KeptSide,
+}
+
+/// Follows the advice for a diverged disk, up to `put-back`. Both sides have written `photos/key`.
+fn diverge(mut write: impl FnMut(&Cluster, Stage)) -> (EtcdCluster, Cluster) {
     let mut etcd = EtcdCluster::start();
     let mut cluster = Cluster::on_etcd(&etcd, 3);
     let s3 = cluster.s3(1, "photos");
     s3.create_bucket().unwrap();
     s3.put("key", b"backed up").unwrap();
+    write(&cluster, Stage::BeforeTheBackup);
     (0..3).for_each(|node| cluster.end(node, Signal::TERM));
     let folders =
         [1, 2].map(|node| cluster.manifest.nodes[node].disks[0].parent().unwrap().to_owned());
@@ -37,6 +45,7 @@ fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
     (0..3).for_each(|node| cluster.spawn(node, &[]));
     cluster.wait_until_whole();
     s3.put("key", b"of the lost history").unwrap();
+    write(&cluster, Stage::DivergedSide);
     cluster.wait_until_whole();
     (0..3).for_each(|node| cluster.end(node, Signal::TERM));
     for folder in &folders {
@@ -47,6 +56,7 @@ fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
     [1, 2].into_iter().for_each(|node| cluster.spawn(node, &[]));
     eventually("the operator's mistake", || cluster.admin(&["trust-registry", "--yes"]));
     eventually("a later put", || s3.put("key", b"later"));
+    write(&cluster, Stage::KeptSide);
 
     cluster.spawn(0, &[]);
     cluster.wait_for_complaint(0, WHOLE_PATH, "after a restore");
@@ -73,10 +83,112 @@ fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
     cluster.admin(&["replace", "n1", disk, "--yes"]).unwrap();
     cluster.wait_until_whole();
     assert_eq!(cluster.s3(0, "photos").get("key"), Ok(Some(b"later".into())));
+    assert_eq!(words(3), ["admin", "put-back", "FOLDER"]);
+    (etcd, cluster)
+}
 
-    let put_back = [&words(3)[1..2], &[export.to_str().unwrap()]].concat();
-    cluster.admin(&put_back).unwrap_err();
+/// Whether it succeeds, and what it says.
+fn put_back(cluster: &Cluster, options: &[&str]) -> Result<String, String> {
+    let mut command = cairn();
+    command.args(["admin", "--cluster"]).arg(cluster.folder()).arg("put-back");
+    let output = command.arg(cluster.folder().join("export")).args(options).output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    if output.status.success() { Ok(said) } else { Err(said) }
+}
+
+/// Runs `put-back` with no flag, until no passing error keeps it from giving all these `reasons`.
+fn put_back_and_leave(cluster: &Cluster, reasons: &[&str]) {
+    eventually("the reasons", || {
+        let said = put_back(cluster, &[]).unwrap_err();
+        let has_all = reasons.iter().all(|it| said.contains(&format!("left: {it}")))
+            && said.trim_end().ends_with(&format!("Left: {}.", reasons.len()));
+        if has_all { Ok(()) } else { Err(said) }
+    });
+}
+
+const BOTH_WROTE: &str = r#""key" in photos: what the cluster has there may be newer"#;
+
+#[test]
+fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
+    let (_etcd, cluster) = diverge(|_, _| {});
+    let s3 = cluster.s3(1, "photos");
+    put_back(&cluster, &[]).unwrap_err();
     assert_eq!(s3.get("key"), Ok(Some(b"later".into())));
-    eventually("the last step", || cluster.admin(&[&put_back[..], &["--overwrite"]].concat()));
+    eventually("the last step", || put_back(&cluster, &["--overwrite"]));
     assert_eq!(s3.get("key"), Ok(Some(b"of the lost history".into())));
+}
+
+#[test]
+fn put_back_writes_what_the_diverged_side_added_and_undoes_nothing_of_the_kept_side() {
+    let (_etcd, cluster) = diverge(|cluster, stage| {
+        let [photos, scans] = ["photos", "scans"].map(|it| cluster.s3(1, it));
+        let put = |key, body: &[u8]| eventually("a put", || photos.put(key, body));
+        match stage {
+            Stage::BeforeTheBackup => {
+                for key in ["deleted", "deleted 2", "deleted apart", "replaced", "replaced apart"] {
+                    put(key, b"old");
+                }
+                scans.create_bucket().unwrap();
+            }
+            Stage::DivergedSide => {
+                put("added apart", b"apart");
+                put("replaced apart", b"apart");
+                eventually("a delete", || photos.delete("deleted apart"));
+                eventually("a put", || scans.put("passport", b"private"));
+            }
+            Stage::KeptSide => {
+                put("replaced", b"kept");
+                eventually("deletes", || photos.delete("deleted").and(photos.delete("deleted 2")));
+            }
+        }
+    });
+    let [photos, scans] = ["photos", "scans"].map(|it| cluster.s3(0, it));
+    eventually("a removal", || scans.delete_bucket());
+    scans.create_bucket().unwrap();
+    let read =
+        |key| eventually("a get", || photos.get(key)).map(|it| String::from_utf8(it).unwrap());
+    let read_all = || {
+        ["added apart", "deleted", "deleted 2", "deleted apart", "replaced", "replaced apart"]
+            .map(|key| read(key).unwrap_or_default())
+    };
+    put_back(&cluster, &[]).unwrap_err();
+    assert_eq!((read("deleted"), scans.get("passport")), (None, Ok(None)));
+    let reasons = [
+        BOTH_WROTE,
+        r#""deleted" in photos: its version null may have been deleted"#,
+        r#""deleted 2" in photos: its version null may have been deleted"#,
+        r#""deleted apart" in photos: the disk's side deleted its version null, which"#,
+        r#""replaced apart" in photos: only the disk's side"#,
+        "scans: the exported bucket has been removed",
+    ];
+    put_back_and_leave(&cluster, &reasons);
+    assert_eq!(read_all(), ["apart", "", "", "old", "kept", "old"]);
+
+    eventually("one key", || {
+        put_back(&cluster, &["--disputed", "--only", "photos/deleted", "--exact"])
+    });
+    assert_eq!(read_all(), ["apart", "old", "", "old", "kept", "old"]);
+    let forced = |only| ["--disputed", "--overwrite", "--only", only];
+    eventually("two keys", || put_back(&cluster, &forced("photos/replaced")));
+    assert_eq!(read_all(), ["apart", "old", "", "old", "kept", "apart"]);
+    let said = put_back(&cluster, &forced("scans")).unwrap_err();
+    assert!(said.contains("scans: another bucket has that name"), "{said}");
+    assert_eq!(scans.get("passport"), Ok(None));
+    let chosen = ["--disputed", "--only", "scans", "--into", "scans"];
+    eventually("another bucket", || put_back(&cluster, &chosen));
+    assert_eq!(scans.get("passport"), Ok(Some(b"private".into())));
+}
+
+#[test]
+#[should_panic(expected = "a key that the kept side deleted is filled")]
+fn known_issue_put_back_fills_a_deleted_key_that_the_diverged_side_wrote() {
+    let (_etcd, cluster) = diverge(|_, _| {});
+    let s3 = cluster.s3(1, "photos");
+    eventually("a delete", || s3.delete("key"));
+    eventually("a verdict", || match put_back(&cluster, &[]) {
+        Err(said) if !said.contains("add --") => Err(said),
+        _ => Ok(()),
+    });
+    let found = eventually("a get", || s3.get("key"));
+    assert_eq!(found, None, "a key that the kept side deleted is filled");
 }

@@ -153,6 +153,16 @@ fn an_export_is_put_back_over_no_later_write_and_tells_what_it_left_unfinished()
 }
 
 #[test]
+fn an_export_is_put_back_over_no_object_that_was_undeleted() {
+    put_back("put_back.Undeleted", &cluster(&["--disks", "1"]));
+}
+
+#[test]
+fn an_export_is_put_back_without_a_damaged_newest_version_only_if_asked() {
+    put_back("put_back.Damaged", &cluster(&["--disks", "1"]));
+}
+
+#[test]
 fn an_export_is_put_back_with_the_tags_that_an_earlier_release_kept_apart() {
     let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/s3/upgrade.tar.gz");
     put_back("put_back.EarlierRelease", &Cluster::dev_from(archive.as_ref()));

@@ -4,6 +4,7 @@ The disk is one of the cluster in CAIRN_OLD_CLUSTER, whose other two nodes go on
 """
 
 import json
+import mmap
 import os
 import signal
 import subprocess
@@ -174,7 +175,10 @@ class Versions(ExportTest):
         put("uploaded again", b"old")
         delete("deleted")
         before = facts(old, self.bucket)
-        done = cairn("admin", "--cluster", os.environ["CAIRN_OLD_CLUSTER"], "put-back", self.folder)
+        command = "admin", "--cluster", os.environ["CAIRN_OLD_CLUSTER"], "put-back", self.folder
+        self.assertIn("Keys put back: 0. Already there: 0. Left: 5.", cairn(*command).stdout)
+        self.assertEqual(facts(old, self.bucket), before)
+        done = cairn(*command, "--disputed")
         self.assertIn("Keys put back: 1. Already there: 0. Left: 4.", done.stdout)
         self.assertEqual(facts(old, self.bucket) | {"behind": None}, before | {"behind": None})
         self.assertEqual(old.get_object(**self.at("behind"))["Body"].read(), b"new")
@@ -209,6 +213,45 @@ class Versions(ExportTest):
         status, written = write(look())
         self.assertEqual((status, write(json.loads(written))[0]), (200, 200))
         self.assertEqual(len(facts(self.s3, self.bucket)["k"]), 4)
+
+
+class Undeleted(ExportTest):
+    def test_a_marker_that_was_removed_and_tags_that_were_changed_do_not_return(self) -> None:
+        old.create_bucket(Bucket=self.bucket, ObjectLockEnabledForBucket=True)
+        for key in "undeleted", "tagged":
+            old.put_object(**self.at(key), Body=b"photo")
+        marker = old.delete_object(**self.at("undeleted"))["VersionId"]
+        self.export()
+        old.delete_object(**self.at("undeleted"), VersionId=marker)
+        old.put_object_tagging(**self.at("tagged"), Tagging={"TagSet": [{"Key": "set", "Value": "later"}]})
+        before = facts(old, self.bucket)
+        for options in [], ["--disputed"], ["--overwrite"]:
+            done = cairn("admin", "--cluster", os.environ["CAIRN_OLD_CLUSTER"], "put-back", self.folder, *options)
+            self.assertEqual(facts(old, self.bucket), before)
+            self.assertIn("Keys put back: 0. Already there: 1. Left: 1.", done.stdout)
+
+
+class Damaged(ExportTest):
+    def test_an_older_version_does_not_take_the_place_of_a_damaged_one_in_silence(self) -> None:
+        old.create_bucket(Bucket=self.bucket, ObjectLockEnabledForBucket=True)
+        rotting = b"the newest, which rots"
+        for body in b"older", rotting:
+            old.put_object(**self.at("key"), Body=body)
+        self.export()
+        [disk] = OLD["nodes"][0]["disks"]
+        with Path(disk).open("r+b") as file, mmap.mmap(file.fileno(), 0) as image:
+            at = 0
+            while (at := image.find(rotting, at)) >= 0:
+                image[at] ^= 1
+            image.flush()
+        self.folder = self.folder.with_name("damaged")
+        self.assertIn("Damaged: 1.", cairn("check-disk", disk, "--export", self.folder).stdout)
+        self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"})
+        self.assertIn("its newest version was damaged", self.put_back((0, 0, 1)))
+        self.assertEqual(list(self.keys()), [])
+        done = cairn("admin", "put-back", self.folder, "--overwrite")
+        self.assertRegex(done.stdout, 'unfinished: "key".* its newest version was damaged')
+        self.assertEqual(self.read("key"), b"older")
 
 
 class EarlierRelease(ExportTest):

@@ -119,6 +119,11 @@ impl DiskVow {
     }
 }
 
+/// The timeline of a disk that no node runs, if it has one. [`Error::Unknown`] if part of it is lost.
+pub async fn read_timeline(store: &Handle) -> Result<Option<Timeline>, Error> {
+    DiskVow::timeline(store).await
+}
+
 impl Vow {
     async fn read(store: &Handle) -> Result<Self, Error> {
         Ok(notes::read(store).await?.unwrap_or_default())

@@ -45,6 +45,7 @@ pub use self::archive::{Archive, FlushCounts};
 pub(crate) use self::catalog::Catalog;
 pub use self::catalog::read_catalog;
 pub(crate) use self::disk_vow::DiskVow;
+pub use self::disk_vow::read_timeline;
 pub(crate) use self::floor_notes::FloorNotes;
 use self::flush_notes::FlushNotes;
 pub(crate) use self::gate::Gate;

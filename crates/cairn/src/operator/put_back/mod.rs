@@ -1,25 +1,28 @@
 //! `cairn admin put-back`: writing what `cairn check-disk --export` has saved into a cluster.
 
+mod load;
 mod plan;
 
-use std::collections::BTreeMap;
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Component, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use aws_lc_rs::digest::{self, SHA256};
+use cairn_map::{PartitionId, Timeline};
+use cairn_store::Version;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use self::load::{Export, Exported};
 use self::plan::Leave;
 use super::client::{InDoubt, PutBackSession};
 use super::{AdminArgs, AdminClient};
-use crate::admin::api::Status;
-use crate::admin::put_back::Request;
-use crate::offline::listing::{ExportedBucket, LIST_FILE, Line, SUMMARY_FILE, Summary};
+use crate::admin::parting::{Origin, Parting};
+use crate::admin::put_back::{Comparison, Request};
+use crate::offline::listing::{ExportedBucket, Line, SUMMARY_FILE};
 
 const KEYS_AT_ONCE: usize = 8;
 
@@ -30,6 +33,12 @@ pub struct PutBackArgs {
     /// Only this bucket, or only its keys that begin so
     #[arg(long, value_name = "BUCKET[/PREFIX]")]
     only: Option<String>,
+    /// Take the prefix of --only for a whole key
+    #[arg(long, requires = "only")]
+    exact: bool,
+    /// Write into this bucket, whoever it belongs to
+    #[arg(long, value_name = "BUCKET", requires = "only")]
+    into: Option<String>,
     #[command(flatten)]
     leave: Leave,
 }
@@ -38,6 +47,7 @@ pub struct PutBackArgs {
 #[derive(Default, Serialize)]
 struct Outcome {
     put_back: usize,
+    /// With those that only the cluster has written since.
     already_there: usize,
     /// Those that are as they were.
     left: usize,
@@ -54,30 +64,60 @@ enum Progress {
     Unfinished(String),
 }
 
-/// The versions of each key of one bucket, oldest first.
-type Keys = BTreeMap<String, Vec<Line>>;
+/// The bucket to write to.
+struct Destination<'a> {
+    name: &'a str,
+    id: u64,
+    /// `None` unless it is the very bucket that was exported. No other has had any of the disk's writes.
+    parting: Option<&'a Parting>,
+    timeline: Option<&'a Timeline>,
+}
+
+impl plan::Past for Destination<'_> {
+    fn origin(&self, partition: PartitionId, write: Version) -> Origin {
+        match (self.parting, self.timeline) {
+            (None, _) => Origin::Apart,
+            (Some(_), None) => Origin::Unknown,
+            (Some(parting), Some(disk)) => parting.origin(disk, partition, write),
+        }
+    }
+}
 
 impl PutBackArgs {
     /// Fails if anything is left or unfinished. To run it again repeats nothing.
-    pub fn run(&self, args: &AdminArgs, client: &AdminClient, status: &Status) -> Result<ExitCode> {
-        let (summary, buckets) = self.load()?;
+    pub fn run(&self, args: &AdminArgs, client: &AdminClient) -> Result<ExitCode> {
+        let mut export = Export::load(&self.folder, |bucket, key| self.is_wanted(bucket, key))?;
+        ensure!(
+            self.only.is_none() || !export.buckets.is_empty(),
+            "nothing in the export matches --only"
+        );
+        let cluster = client.put_back()?.compare(&export.history)?;
+        let buckets = std::mem::take(&mut export.buckets);
         let bar = ProgressBar::new(buckets.values().map(|keys| keys.len() as u64).sum());
         let sessions: Vec<_> =
             (0..KEYS_AT_ONCE).map(|_| client.put_back()).collect::<Result<_>>()?;
         let outcome = Mutex::new(Outcome::default());
-        for (id, keys) in &buckets {
-            let bucket = match destination(*id, &summary.buckets[id], status) {
-                Ok(name) => name,
+        for (id, mut keys) in buckets {
+            let destination = self.destination(id, &export, &cluster);
+            // A delete says nothing of any other bucket than its own.
+            if !destination.as_ref().is_ok_and(|it| it.parting.is_some()) {
+                keys.retain(|_, it| !it.has_only_deletes());
+                keys.values_mut().for_each(|key| key.absent.retain(|it| !it.is_deleted()));
+            }
+            let destination = match destination {
+                Ok(destination) => destination,
+                Err(_) if keys.is_empty() => continue,
                 Err(why) => {
                     outcome.lock().leave(keys.len(), why.to_string());
                     continue;
                 }
             };
-            let queue = Mutex::new(bar.wrap_iter(keys.iter()));
+            let (bucket, queue) = (destination.name, Mutex::new(bar.wrap_iter(keys.iter())));
             let work = |session| {
-                for (key, lines) in std::iter::from_fn(|| queue.lock().next()) {
-                    match self.put_back(session, bucket, key, lines) {
+                for (key, exported) in std::iter::from_fn(|| queue.lock().next()) {
+                    match self.put_back(session, &destination, key, exported) {
                         Ok(Progress::PutBack) => outcome.lock().put_back += 1,
+                        Ok(Progress::AlreadyThere) if exported.has_only_deletes() => {}
                         Ok(Progress::AlreadyThere) => outcome.lock().already_there += 1,
                         Ok(Progress::Unfinished(how)) => {
                             outcome.lock().unfinished.push(format!("{key:?} in {bucket}: {how}"))
@@ -111,68 +151,68 @@ impl PutBackArgs {
         Ok(if *left == 0 && unfinished.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
-    /// Reads the whole list before anything is written.
-    fn load(&self) -> Result<(Summary, BTreeMap<u64, Keys>)> {
-        let [summary_path, list_path] = [SUMMARY_FILE, LIST_FILE].map(|it| self.folder.join(it));
-        let text = fs::read_to_string(&summary_path).with_context(|| {
-            format!("this is no export, or an unfinished one, or one of 0.2.0, which saved only bytes: {}", summary_path.display())
+    fn is_wanted(&self, bucket: Option<&str>, key: &str) -> bool {
+        self.only.as_deref().is_none_or(|only| {
+            let (name, prefix) = only.split_once('/').unwrap_or((only, ""));
+            bucket == Some(name) && if self.exact { key == prefix } else { key.starts_with(prefix) }
+        })
+    }
+
+    /// Where the bucket with that `id` goes. None is created, as an export does not say who may use it.
+    fn destination<'a>(
+        &'a self,
+        id: u64,
+        export: &'a Export,
+        cluster: &'a Comparison,
+    ) -> Result<Destination<'a>> {
+        let bucket = &export.summary.buckets[&id];
+        let name = (self.into.as_ref().or(bucket.name.as_ref())).with_context(|| {
+            format!("bucket {id}: it has no name; write that into {SUMMARY_FILE}")
         })?;
-        // An operator may have written a bucket's name into it.
-        let summary: Summary = serde_json::from_str(text.trim_start_matches('\u{feff}'))
-            .with_context(|| summary_path.display().to_string())?;
-        let list = File::open(&list_path).with_context(|| list_path.display().to_string())?;
-        let only = self.only.as_deref().map(|it| it.split_once('/').unwrap_or((it, "")));
-        let (mut buckets, mut count) = (BTreeMap::<u64, Keys>::new(), 0);
-        for text in BufReader::new(list).lines() {
-            count += 1;
-            let place = || format!("line {count} of {}", list_path.display());
-            let line: Line =
-                serde_json::from_str(&text.with_context(place)?).with_context(place)?;
-            let bucket = summary.buckets.get(&line.bucket);
-            let bucket = bucket
-                .with_context(|| format!("{SUMMARY_FILE} lacks the bucket of {}", place()))?;
-            if only.is_none_or(|(name, prefix)| {
-                bucket.name.as_deref() == Some(name) && line.key.starts_with(prefix)
-            }) {
-                let line = Line { disputed: line.disputed || bucket.removed, ..line };
-                buckets
-                    .entry(line.bucket)
-                    .or_default()
-                    .entry(line.key.clone())
-                    .or_default()
-                    .push(line);
-            }
-        }
+        let was_removed = bucket.removed || cluster.removed_buckets.contains(&id);
         ensure!(
-            count == summary.lines,
-            "{} has {count} lines, and was written with {}; to put back a part, use --only",
-            list_path.display(),
-            summary.lines
+            self.leave.disputed || !was_removed,
+            "{name}: the exported bucket has been removed; to put its objects into another, add \
+             --disputed --only {name} --into BUCKET",
+            name = bucket.name.as_ref().unwrap_or(name)
         );
-        ensure!(only.is_none() || !buckets.is_empty(), "nothing in the export matches --only");
-        for lines in buckets.values_mut().flat_map(Keys::values_mut) {
-            lines.sort_by(|one, other| one.order.cmp(&other.order));
-        }
-        Ok((summary, buckets))
+        let settings = match bucket {
+            ExportedBucket { has_object_lock: true, .. } => " and Object Lock",
+            ExportedBucket { has_versions: true, .. } => " and versioning",
+            _ => "",
+        };
+        let depth = bucket.grouping_depth;
+        let &found = cluster.buckets.get(name).with_context(|| {
+            format!("{name}: there is no such bucket; create it, with a grouping depth of {depth}{settings}")
+        })?;
+        let is_chosen = self.into.is_some() || bucket.name != bucket.name_on_disk;
+        ensure!(
+            found == id || is_chosen || cluster.parting.is_none(),
+            "{name}: another bucket has that name now, and may be somebody else's; to put the \
+             objects into it or a third, add --only {name} --into BUCKET"
+        );
+        let parting = cluster.parting.as_ref().filter(|_| found == id);
+        Ok(Destination { name, id: found, parting, timeline: export.history.timeline.as_ref() })
     }
 
     /// An error means that the key is as it was.
     fn put_back(
         &self,
         session: &PutBackSession,
-        bucket: &str,
+        bucket: &Destination,
         key: &str,
-        lines: &[Line],
+        exported: &Exported,
     ) -> Result<Progress> {
-        let held = session.holdings(bucket, key)?;
-        let steps = plan::steps(lines, &held, self.leave)?;
+        let held = session.holdings(bucket.name, key)?;
+        let steps = plan::steps(exported, &held, bucket, self.leave)?;
         // The node checks each file too, but too late for the writes before it.
         steps.iter().skip(1).try_for_each(|line| self.check_file(line))?;
         let mut over = held.current.clone();
         for (done, line) in steps.iter().enumerate() {
             let object = line.description.clone().zip(line.sha256.clone());
             let request = Request {
-                bucket: bucket.into(),
+                bucket: bucket.name.into(),
+                bucket_id: Some(bucket.id),
                 key: key.into(),
                 over,
                 keep_versions: held.keeps_versions,
@@ -188,7 +228,13 @@ impl PutBackArgs {
                 Err(why) => return Ok(Progress::cut_short(&steps, done, &why)),
             };
         }
-        Ok(if steps.is_empty() { Progress::AlreadyThere } else { Progress::PutBack })
+        Ok(match exported.lost_newest() {
+            _ if steps.is_empty() => Progress::AlreadyThere,
+            Some((_, loss)) => {
+                Progress::Unfinished(format!("{loss}; the newest that was saved is current"))
+            }
+            None => Progress::PutBack,
+        })
     }
 
     /// A delete marker has no file.
@@ -231,23 +277,4 @@ impl Outcome {
         self.left += keys;
         self.reasons.push(reason);
     }
-}
-
-/// The bucket to write to. None is created, as an export does not say who may use it.
-fn destination<'a>(id: u64, bucket: &'a ExportedBucket, status: &Status) -> Result<&'a str> {
-    let name = bucket
-        .name
-        .as_ref()
-        .with_context(|| format!("bucket {id}: it has no name; write that into {SUMMARY_FILE}"))?;
-    let settings = match bucket {
-        ExportedBucket { has_object_lock: true, .. } => " and Object Lock",
-        ExportedBucket { has_versions: true, .. } => " and versioning",
-        _ => "",
-    };
-    let depth = bucket.grouping_depth;
-    ensure!(
-        status.buckets.contains(name),
-        "{name}: there is no such bucket; create it, with a grouping depth of {depth}{settings}"
-    );
-    Ok(name)
 }

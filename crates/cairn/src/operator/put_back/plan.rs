@@ -3,12 +3,18 @@
 //! A version that is put back gets a new id. So it is known by what it is, and a second run finds
 //! what the first has written. A client may have written the same, so such a likeness is a reason to
 //! skip a line, and never one to write.
+//!
+//! That the cluster lacks a line is a reason to write it only if the cluster has never had it.
 
 use anyhow::{Result, ensure};
 use cairn_cluster::{ObjectLock, VersionId};
+use cairn_map::PartitionId;
+use cairn_store::Version;
 
+use super::load::Exported;
+use crate::admin::parting::Origin;
 use crate::admin::put_back::{Held, Holdings};
-use crate::offline::listing::Line;
+use crate::offline::listing::{Absent, Line};
 
 // Both are off by default, as either can undo what a client did later. Give them once you have looked
 // at what was left. No gain was measured. See `journal/putting-an-export-back.md`.
@@ -17,69 +23,154 @@ pub struct Leave {
     /// Also where the cluster has something under the key that may be newer. Without versioning that is destroyed
     #[arg(long)]
     overwrite: bool,
-    /// Also what may have been deleted: disputed objects, and those of removed buckets
+    /// Also what may have been deleted: what the cluster may once have had, disputed objects, and those of removed buckets
     #[arg(long)]
-    disputed: bool,
+    pub disputed: bool,
 }
 
-/// The `lines` to write, in order. They are given oldest first.
-pub fn steps<'a>(lines: &'a [Line], held: &Holdings, leave: Leave) -> Result<Vec<&'a Line>> {
-    let is_whole =
-        |it: &Line| it.file.is_some() == (it.description.is_some() && it.sha256.is_some());
-    ensure!(lines.iter().all(is_whole), "the export has only its bytes; put them by hand");
-    let twins = twins(lines, &held.versions);
-    let mut steps = Vec::from_iter((0..lines.len()).filter(|it| !twins.contains(&Some(*it))));
-    // Each write becomes current, so after an older version the newest must come again.
-    let (newest, current) = (lines.len() - 1, twins.first().copied());
-    if steps.last().copied().or(current.flatten()).is_some_and(|top| top != newest) {
-        let is_on_top = steps.is_empty() && stands_for(&held.versions[0], &lines[newest]);
-        steps.extend((!is_on_top).then_some(newest));
-    }
-    // A run may end after any write, so even the first must be newer than what it covers.
-    let is_older = |it: &Held| {
-        steps.first().is_some_and(|&first| lines[..first].iter().any(|line| is_original(it, line)))
-    };
-    let mut hits_another = !held.versions.first().is_none_or(is_older);
-    let steps = Vec::from_iter(steps.into_iter().map(|nth| &lines[nth]));
-    if steps.is_empty() {
+/// What is known of the writes that the bucket has had.
+pub trait Past {
+    /// Of a write on the disk. Of one in the cluster, it tells only whether that is shared.
+    fn origin(&self, partition: PartitionId, write: Version) -> Origin;
+}
+
+/// One key in the cluster.
+struct Kept<'a> {
+    held: &'a Holdings,
+    past: &'a dyn Past,
+}
+
+/// The lines to write, in order. An error says why the key is left.
+pub fn steps<'a>(
+    exported: &'a Exported,
+    held: &Holdings,
+    past: &dyn Past,
+    leave: Leave,
+) -> Result<Vec<&'a Line>> {
+    let kept = Kept { held, past };
+    let steps = kept.writes(&exported.lines, leave)?;
+    if leave.overwrite && !steps.is_empty() {
         return Ok(steps);
     }
-
-    ensure!(
-        leave.disputed || steps.iter().all(|it| !it.disputed),
-        "it may have been deleted; add --disputed to put it back"
-    );
-    if !held.keeps_versions {
-        // Each write then replaces the null version.
-        let null =
-            held.versions.iter().position(|it| is_null(&it.version_id)).map(|nth| twins[nth]);
-        let is_one_object = matches!(steps[..], [only] if only.file.is_some());
+    if let Some((newest, loss)) = exported.lost_newest() {
         ensure!(
-            is_one_object && null.flatten().is_none(),
-            "it has versions; enable the bucket's versioning first"
+            steps.is_empty(),
+            "{loss}; add --overwrite to make the newest that was saved current"
         );
-        hits_another |= null.is_some();
+        let is_there = kept.version(&newest.version_id).is_some_and(|it| {
+            it.write.is_same_write(newest.write) || kept.has_replaced(it, newest.write)
+        });
+        ensure!(is_there, "{loss}, and the cluster lacks it");
     }
-    ensure!(
-        leave.overwrite || !hits_another,
-        "what the cluster has there may be newer than what it lacks; add --overwrite to write over it"
-    );
+    let deletes = exported.absent.iter().filter(|it| it.is_deleted());
+    let deletes = Vec::from_iter(deletes.filter_map(|it| kept.lacks_delete(it)));
+    ensure!(deletes.is_empty(), "{}", deletes.join("; "));
     Ok(steps)
 }
 
-/// For each version that is held, which line it stands for. No two stand for the same.
-fn twins(lines: &[Line], held: &[Held]) -> Vec<Option<usize>> {
-    let (mut twins, mut is_taken) = (vec![None; held.len()], vec![false; lines.len()]);
-    for by_id in [true, false] {
-        for (version, twin) in held.iter().zip(&mut twins).rev().filter(|(_, it)| it.is_none()) {
-            let fits = |line: &Line| {
-                (!by_id || line.version_id == version.version_id) && stands_for(version, line)
-            };
-            *twin = (0..lines.len()).find(|&nth| !is_taken[nth] && fits(&lines[nth]));
-            twin.iter().for_each(|&nth| is_taken[nth] = true);
-        }
+impl Kept<'_> {
+    fn version(&self, id: &str) -> Option<&Held> {
+        self.held.versions.iter().find(|it| it.version_id == id)
     }
-    twins
+
+    fn origin(&self, write: Version) -> Origin {
+        self.past.origin(self.held.partition, write)
+    }
+
+    /// Whether `held` is known to have come after `write`, which was to the same version id.
+    fn has_replaced(&self, held: &Held, write: Version) -> bool {
+        self.origin(write) == Origin::Shared
+            && held.write > write
+            && !held.write.is_same_write(write)
+    }
+
+    /// What to tell the operator, if the cluster has what the disk's side has deleted.
+    fn lacks_delete(&self, delete: &Absent) -> Option<String> {
+        let id = &delete.version_id;
+        let held = self.version(id).filter(|it| !self.has_replaced(it, delete.write))?;
+        let advice = match self.origin(held.write) {
+            Origin::Shared => "which the cluster still has, so repeat that delete if you want it",
+            _ => "but the cluster may have written it since",
+        };
+        Some(format!("the disk's side deleted its version {id}, {advice}"))
+    }
+
+    /// Those of `lines` to write. Both are oldest first.
+    fn writes<'a>(&self, lines: &'a [Line], leave: Leave) -> Result<Vec<&'a Line>> {
+        let is_whole =
+            |it: &Line| it.file.is_some() == (it.description.is_some() && it.sha256.is_some());
+        ensure!(lines.iter().all(is_whole), "the export has only its bytes; put them by hand");
+        let Some(newest) = lines.len().checked_sub(1) else { return Ok(Vec::new()) };
+        let (held, twins) = (&self.held.versions, self.twins(lines));
+        let mut steps = Vec::from_iter((0..lines.len()).filter(|it| !twins.contains(&Some(*it))));
+        // Each write becomes current, so after an older version the newest must come again.
+        let current =
+            twins.first().and_then(|it| it.filter(|&nth| stands_for(&held[0], &lines[nth])));
+        if steps.last().copied().or(current).is_some_and(|top| top != newest) {
+            let is_on_top = steps.is_empty() && stands_for(&held[0], &lines[newest]);
+            steps.extend((!is_on_top).then_some(newest));
+        }
+        let Some(&first) = steps.first() else { return Ok(Vec::new()) };
+        // A run may end after any write, so even the first must be newer than what it covers.
+        let is_older = |it: &Held| lines[..first].iter().any(|line| is_original(it, line));
+        let mut hits_another = !held.first().is_none_or(is_older);
+        let steps = Vec::from_iter(steps.into_iter().map(|nth| &lines[nth]));
+
+        let may_be_deleted = |it: &&Line| {
+            it.disputed
+                || (self.origin(it.write) != Origin::Apart
+                    && self.version(&it.version_id).is_none())
+        };
+        if let Some(line) = steps.iter().copied().rfind(may_be_deleted) {
+            let what = if line.file.is_some() { "version" } else { "delete marker" };
+            ensure!(
+                leave.disputed,
+                "its {what} {} may have been deleted on purpose; add --disputed to put it back",
+                line.version_id
+            );
+        }
+        // That would delete an object again which somebody may have brought back.
+        hits_another |= lines[newest].file.is_none()
+            && may_be_deleted(&&lines[newest])
+            && held.first().is_some_and(|it| it.description.is_some());
+        if !self.held.keeps_versions {
+            // Each write then replaces the null version.
+            let null = held.iter().position(|it| is_null(&it.version_id)).map(|nth| twins[nth]);
+            let is_one_object = matches!(steps[..], [only] if only.file.is_some());
+            ensure!(
+                is_one_object && null.flatten().is_none(),
+                "it has versions; enable the bucket's versioning first"
+            );
+            hits_another |= null.is_some();
+        }
+        // The sides may have parted within a shared epoch, so this is not certain.
+        let seems_older = held.iter().all(|it| self.origin(it.write) == Origin::Shared)
+            && steps.iter().all(|it| self.origin(it.write) == Origin::Apart);
+        let doubt = match seems_older {
+            true => "only the disk's side seems to have written it since the sides parted",
+            false => "what the cluster has there may be newer than what it lacks",
+        };
+        ensure!(leave.overwrite || !hits_another, "{doubt}; add --overwrite to write over it");
+        Ok(steps)
+    }
+
+    /// For each version that is held, which line it stands for or has replaced. No two have the same.
+    fn twins(&self, lines: &[Line]) -> Vec<Option<usize>> {
+        let held = &self.held.versions;
+        let (mut twins, mut is_taken) = (vec![None; held.len()], vec![false; lines.len()]);
+        for by_id in [true, false] {
+            for (version, twin) in held.iter().zip(&mut twins).rev().filter(|(_, it)| it.is_none())
+            {
+                let fits = |line: &Line| match line.version_id == version.version_id {
+                    true => stands_for(version, line) || self.has_replaced(version, line.write),
+                    false => !by_id && stands_for(version, line),
+                };
+                *twin = (0..lines.len()).find(|&nth| !is_taken[nth] && fits(&lines[nth]));
+                twin.iter().for_each(|&nth| is_taken[nth] = true);
+            }
+        }
+        twins
+    }
 }
 
 /// Whether `held` is the very write that `line` was exported from. All null versions have one id.
@@ -119,6 +210,12 @@ mod tests {
 
     const OVERWRITE: Leave = Leave { overwrite: true, disputed: false };
 
+    impl Past for Origin {
+        fn origin(&self, _: PartitionId, _: Version) -> Origin {
+            *self
+        }
+    }
+
     /// A letter is an object, and a dash a delete marker. A capital that is held has its line's id.
     fn description(version: char) -> Option<ObjectDescription> {
         let mut description = ObjectDescription::default();
@@ -141,11 +238,18 @@ mod tests {
         let versions = held.chars().rev().map(|it| Held {
             version_id: if it.is_uppercase() { it.to_ascii_lowercase().into() } else { id.into() },
             order: None,
+            write: Version::default(),
             description: description(it),
         });
-        let held =
-            Holdings { keeps_versions, versions: versions.collect(), current: None, next: None };
-        Some(steps(&lines, &held, leave).ok()?.iter().map(|it| &*it.order).collect())
+        let held = Holdings { keeps_versions, versions: versions.collect(), ..Holdings::default() };
+        let exported = Exported { lines, absent: Vec::new() };
+        Some(
+            steps(&exported, &held, &Origin::Apart, leave)
+                .ok()?
+                .iter()
+                .map(|it| &*it.order)
+                .collect(),
+        )
     }
 
     #[test]
