@@ -86,7 +86,12 @@ impl Cluster {
 
     /// As an operator would bring up a cluster on several machines.
     pub fn on_etcd(etcd: &EtcdCluster, nodes: usize) -> Self {
-        let mut cluster = Self::set_up(etcd, nodes);
+        Self::on_etcd_with(etcd, nodes, &[])
+    }
+
+    /// The same, with further `options` for `cairn setup`.
+    pub fn on_etcd_with(etcd: &EtcdCluster, nodes: usize, options: &[&str]) -> Self {
+        let mut cluster = Self::set_up_with(etcd, nodes, options);
         (0..nodes).for_each(|node| cluster.spawn(node, &["--format"]));
         (0..nodes).for_each(|node| cluster.wait_until_ready(node));
         cluster.wait_until_whole();
@@ -136,7 +141,10 @@ impl Cluster {
             "--port",
             &self.ports.first.to_string(),
         ]);
-        command.args(["--state-dir", "{name}", "--disks", "{name}/disk1,{name}/disk2"]);
+        command.args(["--state-dir", "{name}"]);
+        if !options.contains(&"--disks") {
+            command.args(["--disks", "{name}/disk1,{name}/disk2"]);
+        }
         for setting in ["storage.file_size=256MiB".into(), "threads=2".into()]
             .into_iter()
             .chain(etcd.settings())

@@ -29,9 +29,9 @@ enum Stage {
 }
 
 /// Follows the advice for a diverged disk, up to `put-back`. Both sides have written `photos/key`.
-fn diverge(mut write: impl FnMut(&Cluster, Stage)) -> (EtcdCluster, Cluster) {
+fn diverge(setup: &[&str], mut write: impl FnMut(&Cluster, Stage)) -> (EtcdCluster, Cluster) {
     let mut etcd = EtcdCluster::start();
-    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    let mut cluster = Cluster::on_etcd_with(&etcd, 3, setup);
     let s3 = cluster.s3(1, "photos");
     s3.create_bucket().unwrap();
     s3.put("key", b"backed up").unwrap();
@@ -106,11 +106,13 @@ fn put_back_and_leave(cluster: &Cluster, reasons: &[&str]) {
     });
 }
 
+/// The export then has every key.
+const ONE_DISK: &[&str] = &["--disks", "{name}/disk1"];
 const BOTH_WROTE: &str = r#""key" in photos: what the cluster has there may be newer"#;
 
 #[test]
 fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
-    let (_etcd, cluster) = diverge(|_, _| {});
+    let (_etcd, cluster) = diverge(&[], |_, _| {});
     let s3 = cluster.s3(1, "photos");
     put_back(&cluster, &[]).unwrap_err();
     assert_eq!(s3.get("key"), Ok(Some(b"later".into())));
@@ -120,7 +122,7 @@ fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
 
 #[test]
 fn put_back_writes_what_the_diverged_side_added_and_undoes_nothing_of_the_kept_side() {
-    let (_etcd, cluster) = diverge(|cluster, stage| {
+    let (_etcd, cluster) = diverge(ONE_DISK, |cluster, stage| {
         let [photos, scans] = ["photos", "scans"].map(|it| cluster.s3(1, it));
         let put = |key, body: &[u8]| eventually("a put", || photos.put(key, body));
         match stage {
@@ -182,7 +184,7 @@ fn put_back_writes_what_the_diverged_side_added_and_undoes_nothing_of_the_kept_s
 #[test]
 #[should_panic(expected = "a key that the kept side deleted is filled")]
 fn known_issue_put_back_fills_a_deleted_key_that_the_diverged_side_wrote() {
-    let (_etcd, cluster) = diverge(|_, _| {});
+    let (_etcd, cluster) = diverge(ONE_DISK, |_, _| {});
     let s3 = cluster.s3(1, "photos");
     eventually("a delete", || s3.delete("key"));
     eventually("a verdict", || match put_back(&cluster, &[]) {
