@@ -1,6 +1,6 @@
 # `put-back` undoes the kept side's deletes and undeletes
 
-Kind: lost data. Status: fixed, but for one case. Found by: a tester of the operator's procedures.
+Kind: lost data. Status: fixed, but for two cases. Found by: a tester of the operator's procedures.
 
 **How it showed.** The kept side deleted objects, and removed the delete markers of others. The diverged side touched none. `put-back`, with no flag, brought the objects and the markers back, and named no key.
 A lifecycle rule then destroyed the versions under those markers. Keys that only the kept side had overwritten were named as conflicts, with advice that would have destroyed the newer value.
@@ -23,4 +23,4 @@ They are now in `absent.jsonl`, and `put-back` names those that the cluster lack
 If the diverged side wrote a key that the kept side emptied, its value is put back, as the key looks like a new one. So is what an earlier run wrote and a client then deleted.
 The tombstone may be gone by then, and nothing else records the delete. `known_issue_put_back_fills_a_deleted_key_that_the_diverged_side_wrote` shows it.
 
-Deletes of the diverged side whose tombstones it had swept are not named. The runbook says so.
+Deletes of the diverged side whose tombstones it had swept are not named. `known_issue_put_back_does_not_name_a_delete_whose_tombstone_is_gone` shows that, on an export from which it removes the tombstone.

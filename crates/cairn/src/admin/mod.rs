@@ -5,12 +5,14 @@ mod access;
 pub mod api;
 mod commands;
 mod console;
+pub mod disputes;
 mod maintenance;
 mod objects;
 pub mod parting;
 mod plots;
 pub mod put_back;
 mod service;
+pub mod settings;
 mod status;
 mod tickets;
 mod token;
@@ -68,11 +70,14 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .route(STATUS_PATH, get(status))
         .route(JOBS_PATH, get(jobs))
         .route(USAGE_PATH, get(usage))
+        .route(api::KEYS_PATH, get(keys))
         .route(COMMANDS_PATH, post(command))
         .route(LOCATE_PATH, get(locate))
         .route(SAFE_TO_STOP_PATH, get(safe_to_stop))
         .merge(plots::routes())
         .merge(put_back::routes())
+        .merge(settings::routes())
+        .merge(disputes::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .layer(from_fn_with_state(guard.clone(), token::check));
@@ -141,6 +146,14 @@ async fn jobs(State(daemon): Shared) -> Answer<Json<Vec<NodeJobs>>> {
     status::jobs(&daemon).await.map(Json).map_err(unavailable)
 }
 
+async fn keys(State(daemon): Shared) -> Answer<Json<Vec<api::KeyStatus>>> {
+    let map = daemon.host().map_err(unavailable)?.coordinator().rights_in_force().await;
+    let why = "too few nodes answer to tell which keys work, and one that was revoked still may; \
+               bring them back. `cairn admin status --json` has the keys that one node knows of\n";
+    map.map(|map| Json(access::key_statuses(&map)))
+        .or(Err((StatusCode::SERVICE_UNAVAILABLE, why.into())))
+}
+
 async fn usage(State(daemon): Shared) -> Answer<Json<UsageReport>> {
     usage::report(&daemon).await.map(Json).map_err(unavailable)
 }
@@ -152,8 +165,9 @@ async fn locate(State(daemon): Shared, Query(name): Query<VersionName>) -> Answe
 async fn safe_to_stop(
     State(daemon): Shared,
     Query(nodes): Query<Nodes>,
+    Query(scope): Query<api::StopScope>,
 ) -> Answer<Json<StopVerdict>> {
-    maintenance::judge_stop(&daemon, &nodes).await.map(Json)
+    maintenance::judge_stop(&daemon, &nodes, scope).await.map(Json)
 }
 
 /// A field that is left out means the widest thing, such as every disk, so a misnamed one is refused.

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use cairn_cluster::{JobState, JobStatus};
 
-use crate::admin::api::{DiskStatus, Done, Location, NodeJobs, NodeStatus, Status, UsageReport};
+use crate::admin::api::{
+    DiskStatus, Done, KeyStatus, Location, NodeJobs, NodeStatus, Status, UsageReport,
+};
 
 pub fn headline(status: &Status) -> String {
     let mut text = match &status.troubles[..] {
@@ -66,7 +68,8 @@ pub fn status(status: &Status) -> String {
 pub fn nodes(status: &Status) -> String {
     let rows = status.nodes.iter().map(|node| {
         let sum = |bytes: fn(&DiskStatus) -> Option<u64>| {
-            ByteSize(node.disks.iter().filter_map(bytes).sum())
+            let sum = ByteSize(node.disks.iter().filter_map(bytes).sum());
+            if node.answers { sum.to_string() } else { "unknown".into() }
         };
         let serving = node.disks.iter().filter(|disk| disk.used_bytes.is_some()).count();
         let state = if node.answers { "up" } else { "silent" };
@@ -77,8 +80,8 @@ pub fn nodes(status: &Status) -> String {
             node.address.clone(),
             format!("{state}{maintenance}"),
             format!("{serving} of {}", node.disks.len()),
-            sum(|disk| disk.used_bytes).to_string(),
-            sum(|disk| disk.capacity_bytes).to_string(),
+            sum(|disk| disk.used_bytes),
+            sum(|disk| disk.capacity_bytes),
             release(node),
         ]
     });
@@ -197,8 +200,8 @@ pub fn buckets(status: &Status, usage: &UsageReport) -> String {
     text
 }
 
-pub fn keys(status: &Status) -> String {
-    let rows = status.keys.iter().map(|key| {
+pub fn keys(keys: &[KeyStatus]) -> String {
+    let rows = keys.iter().map(|key| {
         let rights = key.rights.iter().map(|(bucket, right)| match key.prefixes.get(bucket) {
             Some(prefixes) => format!("{right} {bucket} under {prefixes:?}"),
             None => format!("{right} {bucket}"),

@@ -1,6 +1,7 @@
 //! "Drained", "whole" and "safe to stop" are true when they are said.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use cairn::{AdminClient, DiskState, WHOLE_PATH};
@@ -13,6 +14,13 @@ fn wait_until_idle(cluster: &Cluster, node: usize) {
         let before = cluster.metric(node, "cairn_disk_writes");
         std::thread::sleep(Duration::from_secs(6));
         (cluster.metric(node, "cairn_disk_writes") == before).then_some(()).ok_or_else(String::new)
+    });
+}
+
+fn wait_for_metric(cluster: &Cluster, node: usize, name: &str, wanted: fn(u64) -> bool) {
+    eventually(name, || {
+        let value = cluster.metric(node, name);
+        wanted(value).then_some(()).ok_or(value.to_string())
     });
 }
 
@@ -73,6 +81,7 @@ fn no_node_is_safe_to_stop_while_the_registry_takes_no_reports() {
     body(agent().post(format!("{}/v3/maintenance/alarm", etcd.endpoints()[0])).send(alarm))
         .unwrap();
     cluster.wait_for_complaint(0, WHOLE_PATH, "takes no reports from 3 nodes");
+    wait_for_metric(&cluster, 0, "cairn_registry_up", |up| up == 0);
     let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[0]);
     let verdict = eventually("a verdict", || {
         client.text_with_token("/v1/safe-to-stop?node=n2").map_err(|it| it.to_string())
@@ -81,8 +90,7 @@ fn no_node_is_safe_to_stop_while_the_registry_takes_no_reports() {
 }
 
 #[test]
-#[should_panic(expected = "a drive that takes no write counts as a copy")]
-fn known_issue_an_idle_drive_that_fails_only_writes_counts_as_a_copy() {
+fn an_idle_drive_that_fails_only_writes_lets_no_other_node_stop() {
     // A late write of the store's own may find the fault by chance.
     for _ in 0..5 {
         let cluster = Cluster::dev(&["--disks", "1", "--faults"]);
@@ -100,8 +108,7 @@ fn known_issue_an_idle_drive_that_fails_only_writes_counts_as_a_copy() {
 }
 
 #[test]
-#[should_panic(expected = "only the node that has met it warns")]
-fn known_issue_status_lacks_the_warnings_that_other_nodes_have_of_the_registry() {
+fn status_has_the_warnings_that_other_nodes_have_of_the_registry() {
     let etcd = EtcdCluster::start();
     let mut cluster = Cluster::on_etcd(&etcd, 3);
     cluster.end(2, Signal::TERM);
@@ -118,4 +125,117 @@ fn known_issue_status_lacks_the_warnings_that_other_nodes_have_of_the_registry()
     };
     eventually("a warning", || warns(2).then_some(()).ok_or_else(String::new));
     assert!(warns(0) && warns(1), "only the node that has met it warns");
+    wait_for_metric(&cluster, 2, "cairn_warnings", |count| count > 0);
+}
+
+#[test]
+fn a_cluster_without_a_controller_is_not_whole() {
+    let etcd = EtcdCluster::start();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    etcd.put("/cairn/1/controller", "");
+    cluster.wait_for_complaint(0, WHOLE_PATH, "there is no controller");
+    wait_for_metric(&cluster, 1, "cairn_troubles", |count| count > 0);
+    // A holder that has no lease is replaced.
+    etcd.put("/cairn/1/controller", "\u{1}");
+    cluster.wait_until_whole();
+}
+
+#[test]
+fn an_object_that_is_damaged_on_every_disk_is_counted_until_it_is_put_again() {
+    let mut cluster = Cluster::dev(&["--disks", "1", "--disk-size", "64MiB"]);
+    let (s3, motif) = (cluster.s3(0, "photos"), b"a motif to find!");
+    s3.create_bucket().unwrap();
+    s3.put("rotten", &motif.repeat(1000)).unwrap();
+    cluster.wait_until_whole();
+    cluster.stop_dev();
+    for path in cluster.manifest.nodes.iter().flat_map(|it| &it.disks) {
+        let (image, file) = (fs::read(path).unwrap(), fs::File::options().write(true).open(path));
+        for (at, _) in (0..).zip(image.windows(motif.len())).filter(|it| it.1 == motif) {
+            file.as_ref().unwrap().write_all_at(b"rot", at).unwrap();
+        }
+    }
+    cluster.start_dev(&[]);
+    eventually("each node to count it", || {
+        s3.get("rotten").unwrap_err();
+        cluster.admin(&["scrub"])?;
+        let counts = [0, 1, 2].map(|node| cluster.metric(node, "cairn_damaged_objects"));
+        (counts == [1; 3]).then_some(()).ok_or(format!("{counts:?}"))
+    });
+    eventually("a put", || s3.put("rotten", b"fresh"));
+    wait_for_metric(&cluster, 0, "cairn_damaged_objects", |count| count == 0);
+}
+
+#[test]
+fn status_says_why_a_survivor_with_a_damaged_record_serves_no_old_key() {
+    let mut cluster = Cluster::dev(&["--disks", "1"]);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    s3.put("old", b"photo").unwrap();
+    let status = cluster.wait_for_status("three copies", |it| it.troubles.is_empty());
+    let record = format!("settled.{}", status.nodes[0].disks[0].id.unwrap());
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    fs::write(cluster.folder().join("n1").join(&record), "torn").unwrap();
+    cluster.spawn(0, &[]);
+    cluster.wait_for_complaint(0, WHOLE_PATH, &record);
+    s3.get("old").unwrap_err();
+}
+
+#[test]
+fn an_idle_drive_that_reads_as_zeros_lets_no_other_node_stop() {
+    let cluster = Cluster::dev(&["--disks", "1", "--disk-size", "64MiB"]);
+    cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
+    wait_until_idle(&cluster, 2);
+    let disk = fs::File::options().write(true).open(&cluster.manifest.nodes[2].disks[0]).unwrap();
+    // Unlike such a drive, the file keeps any superblock that the store writes meanwhile.
+    let is_refused = (0..3).any(|_| {
+        disk.write_all_at(&vec![0; 64 << 20], 0).unwrap();
+        disk.sync_data().unwrap();
+        cluster.admin(&["safe-to-stop", "n2"]).is_err()
+    });
+    assert!(is_refused);
+}
+
+#[test]
+fn an_idle_drive_that_has_just_hung_lets_no_other_node_stop() {
+    let cluster = Cluster::dev(&["--disks", "1", "--faults"]);
+    cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
+    wait_until_idle(&cluster, 2);
+    let hung = Control { slowdown: 2_000_000_000, ..Control::default() };
+    hung.apply_to(&cluster.manifest.nodes[2].disks[0]).unwrap();
+    // The fault takes 100 ms to apply.
+    std::thread::sleep(Duration::from_millis(200));
+    cluster.admin(&["safe-to-stop", "n2"]).unwrap_err();
+}
+
+#[test]
+fn a_machine_that_etcd_cannot_spare_is_not_safe_to_stop() {
+    let mut etcd = EtcdCluster::start_beside_the_nodes();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
+    etcd.kill(2);
+    cluster.admin(&["safe-to-stop", "n3", "--wait", "2m"]).unwrap();
+    let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[0]);
+    eventually("the reason", || {
+        let verdict =
+            client.text_with_token("/v1/safe-to-stop?node=n2").map_err(|it| it.to_string())?;
+        assert!(verdict.contains(r#""safe":false"#), "{verdict}");
+        verdict
+            .contains("member m1 runs there too, and only 1 of its 3")
+            .then_some(())
+            .ok_or(verdict)
+    });
+    cluster.admin(&["safe-to-stop", "n2", "--etcd-stays", "--wait", "2m"]).unwrap();
+}
+
+#[test]
+fn no_list_of_keys_leaves_out_one_that_may_still_work() {
+    let cluster = Cluster::dev(&["--disks", "1"]);
+    let id = &cluster.manifest.access_key;
+    [1, 2].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    cluster.admin(&["revoke-key", id, "--yes"]).unwrap_err();
+    cluster.wait_for_status("the revocation to be in the map", |it| it.keys.is_empty());
+    let refusal = cluster.admin(&["keys"]).unwrap_err();
+    assert!(refusal.contains("one that was revoked still may"), "{refusal}");
+    [1, 2].into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    assert!(!eventually("the keys", || cluster.admin(&["keys"])).contains(id));
 }

@@ -67,6 +67,8 @@ fn diverge(setup: &[&str], mut write: impl FnMut(&Cluster, Stage)) -> (EtcdClust
     let advice = status.troubles.iter().find(is_advice).unwrap();
     println!("{}", status.troubles.join("\n"));
     assert!(s3.get("key").is_err());
+    let says = |words| status.troubles.iter().any(|it| it.contains(words));
+    assert!(says("written in two histories") && !says("two disks lost their writes"));
 
     // The commands are taken from the advice.
     let commands = Vec::from_iter(advice.split('`').skip(1).step_by(2));
@@ -193,4 +195,26 @@ fn known_issue_put_back_fills_a_deleted_key_that_the_diverged_side_wrote() {
     });
     let found = eventually("a get", || s3.get("key"));
     assert_eq!(found, None, "a key that the kept side deleted is filled");
+}
+
+#[test]
+#[should_panic(expected = "a delete of the diverged side is not named")]
+fn known_issue_put_back_does_not_name_a_delete_whose_tombstone_is_gone() {
+    let (_etcd, cluster) = diverge(ONE_DISK, |cluster, stage| {
+        let s3 = cluster.s3(1, "photos");
+        match stage {
+            Stage::BeforeTheBackup => eventually("a put", || s3.put("gone", b"old")),
+            Stage::DivergedSide => eventually("a delete", || s3.delete("gone")),
+            Stage::KeptSide => {}
+        }
+    });
+    // As if the disk had dropped the tombstone before it was exported.
+    let export = cluster.folder().join("export");
+    let summary = fs::read(export.join("export.json")).unwrap();
+    let mut summary: serde_json::Value = serde_json::from_slice(&summary).unwrap();
+    summary["absent"] = 0.into();
+    fs::write(export.join("export.json"), summary.to_string()).unwrap();
+    fs::write(export.join("absent.jsonl"), "").unwrap();
+    let said = put_back(&cluster, &[]).unwrap_err();
+    assert!(said.contains("\"gone\""), "a delete of the diverged side is not named");
 }

@@ -112,6 +112,7 @@ impl Coordinator {
             let record = self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
             let (versions, sizes) = found?;
             let size_bytes = sizes.iter().sum();
+            self.require_fit(&key, size_bytes).await?;
             // Too few larger uploads fit on a disk for their entries to fill its headroom.
             if size_bytes < self.node.config.min_part_bytes {
                 self.require_room_for_entry(&key, EntryFor::Ending).await?;
@@ -139,7 +140,7 @@ impl Coordinator {
             };
             let extension = record.lock().into();
             let undated = Attributes { etag, parts: count, extension, ..Attributes::default() };
-            let attributes = self.attributes_of_claim(&key, version_id, undated, dating).await;
+            let attributes = self.attributes_of_claim(&key, version_id, undated, dating).await?;
             let write = Some(Write {
                 id: version_id,
                 version,
