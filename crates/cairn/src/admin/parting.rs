@@ -6,6 +6,14 @@ use cairn_map::{Branch, Epoch, Map, PartitionId, Timeline};
 use cairn_store::Version;
 use serde::{Deserialize, Serialize};
 
+/// Which cluster the disk is of, and which history of that.
+#[derive(Serialize, Deserialize)]
+pub struct History {
+    pub label: [u8; 32],
+    /// `None` if it is damaged, or the disk is of a release that kept none.
+    pub timeline: Option<Timeline>,
+}
+
 /// Where a disk's history left the cluster's.
 #[derive(Serialize, Deserialize)]
 pub struct Parting {

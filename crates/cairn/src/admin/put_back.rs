@@ -22,10 +22,9 @@ use serde::{Deserialize, Serialize};
 
 use super::api::VersionName;
 use super::objects::{next_piece, receive, refused, versions_of, write};
-use super::parting::Parting;
+use super::parting::{History, Parting};
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
-use crate::offline::listing::History;
 
 /// A get gives [`Holdings`]. A put takes a line with a [`Request`] and then the object's bytes, and
 /// gives the [`Request::over`] of the next. A post takes a [`History`], and gives a [`Comparison`].

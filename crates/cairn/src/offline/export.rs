@@ -17,10 +17,11 @@ use serde::Serialize;
 
 use super::current::may_have_lost_a_newer;
 use super::listing::{
-    ABSENT_FILE, Absence, Absent, ExportedBucket, HISTORY_FILE, History, LIST_FILE, Line,
-    SUMMARY_FILE, Summary,
+    ABSENT_FILE, Absence, Absent, ExportedBucket, HISTORY_FILE, LIST_FILE, Line, SUMMARY_FILE,
+    Summary,
 };
 use super::{Found, describe, read};
+use crate::admin::parting::History;
 use crate::admin::put_back::order_of;
 
 const NUMBERED: &str = "numbered";

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use cairn_map::{BucketId, CatalogEntry, Setting, Timeline};
+use cairn_map::{BucketId, CatalogEntry, Setting};
 use cairn_s3::ObjectDescription;
 use cairn_store::Version;
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 pub const LIST_FILE: &str = "objects.jsonl";
 /// Has a line for each version that is [`Absent`].
 pub const ABSENT_FILE: &str = "absent.jsonl";
-/// Has the [`History`].
+/// Has the [`History`](crate::admin::parting::History).
 pub const HISTORY_FILE: &str = "history.json";
 /// Has the [`Summary`]. It is written once all else is flushed, so an export that has it is finished.
 pub const SUMMARY_FILE: &str = "export.json";
@@ -25,14 +25,6 @@ pub struct Summary {
     pub absent: u64,
     /// By id.
     pub buckets: BTreeMap<u64, ExportedBucket>,
-}
-
-/// Which cluster the disk is of, and which history of that.
-#[derive(Serialize, Deserialize)]
-pub struct History {
-    pub label: [u8; 32],
-    /// `None` if it is damaged, or the disk is of a release that kept none.
-    pub timeline: Option<Timeline>,
 }
 
 #[derive(Default, Serialize, Deserialize)]

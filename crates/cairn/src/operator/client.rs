@@ -18,10 +18,10 @@ use crate::admin::api::{
     Nodes, SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopScope, StopVerdict, USAGE_PATH, UsageReport,
     VERIFY_PATH, VersionName,
 };
+use crate::admin::parting::History;
 use crate::admin::put_back::{self, Comparison, Holdings, Request};
 use crate::daemon::Verification;
 use crate::manifest::{Manifest, ManifestNode};
-use crate::offline::listing::History;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const QUESTION_TIMEOUT: Duration = Duration::from_secs(20);

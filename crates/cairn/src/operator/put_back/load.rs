@@ -8,8 +8,9 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 
+use crate::admin::parting::History;
 use crate::offline::listing::{
-    ABSENT_FILE, Absence, Absent, HISTORY_FILE, History, LIST_FILE, Line, SUMMARY_FILE, Summary,
+    ABSENT_FILE, Absence, Absent, HISTORY_FILE, LIST_FILE, Line, SUMMARY_FILE, Summary,
 };
 
 /// The part of an export that is wanted.
