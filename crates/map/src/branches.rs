@@ -4,7 +4,7 @@ use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Sum, Table};
-use crate::{DiskId, Epoch, Map, PartitionId, PartitionSet, Timeline};
+use crate::{DiskId, Epoch, PartitionId, PartitionSet, Timeline};
 
 /// One history, and what disks have of its writes.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,18 +47,6 @@ impl Branches {
     pub(crate) fn nearest(&self, timeline: &Timeline) -> Option<(usize, Epoch)> {
         let shared = self.admitted.iter().map(|it| it.timeline.last_shared(timeline));
         shared.enumerate().rev().max_by_key(|&(_, epoch)| epoch)
-    }
-}
-
-impl Map {
-    /// How many partitions there were at the last rebuild, and the histories that it has admitted.
-    pub fn admitted_branches(&self) -> (u32, Vec<&Branch>) {
-        (self.branches.partition_count, self.branches.admitted.iter().collect())
-    }
-
-    /// The epochs that its rebuilds led to.
-    pub fn rebuilds(&self) -> impl Iterator<Item = Epoch> {
-        self.rebuild_skips.iter().map(|it| it.end)
     }
 }
 

@@ -42,6 +42,16 @@ impl Branches {
 }
 
 impl Map {
+    /// How many partitions there were at the last rebuild, and the histories that it has admitted.
+    pub fn admitted_branches(&self) -> (u32, Vec<&Branch>) {
+        (self.branches.partition_count, self.branches.admitted.iter().collect())
+    }
+
+    /// The epochs that its rebuilds led to.
+    pub fn rebuilds(&self) -> impl Iterator<Item = Epoch> {
+        self.rebuild_skips.iter().map(|it| it.end)
+    }
+
     /// The timeline of a disk that can show only where it ends, if a history from before this map's
     /// rebuild is known to have come through `last`. A digest covers all that led up to it.
     pub fn timeline_ending_at(&self, last: Landmark) -> Option<Timeline> {
