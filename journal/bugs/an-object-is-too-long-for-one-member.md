@@ -18,5 +18,5 @@ The question is an old one, so this needs no feature level. A node of 0.2.0 answ
 ## What is left
 
 A disk that is away or silent cannot be asked, and to refuse for that would fail long puts whenever a node is away. Nor does a move look at the longest object of its partition.
-Such a disk stays behind until the object is deleted: `known_issue_a_member_that_is_away_is_given_an_object_that_is_too_long_for_it`. By reading, so does one that refuses a completion just under its limit, as each part may end in a short chunk.
+Such a disk stays behind until the object is deleted: `known_issue_a_member_that_is_away_is_given_an_object_that_is_too_long_for_it`. A completion just under its limit was [another bug](a-completion-has-too-many-chunks-for-one-member.md).
 The cure is to record each disk's limit in the map, hold writes to the least, and refuse a disk whose limit is lower than what may be stored. That changes the map's format, and was not built.

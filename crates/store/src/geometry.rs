@@ -8,6 +8,8 @@ use crate::{BLOCK_BYTES, MAX_KEY_BYTES, OpenError};
 
 const KIB: u32 = 1024;
 const MIB: u32 = 1024 * KIB;
+/// Chunks grow with extents in this ratio, until they have a MiB.
+const CHUNKS_AN_EXTENT: u32 = 32;
 
 /// One copy of the superblock. An area has two.
 pub const COPY_BYTES: usize = 4096;
@@ -130,7 +132,8 @@ impl Geometry {
     /// The most that a chunk holds. Chunks are never split, so this bounds the waste at the end
     /// of an extent.
     pub(crate) fn chunk_bytes(&self) -> u32 {
-        ((self.extent_bytes / 32).min(MIB) / self.block_bytes).max(1) * self.block_bytes
+        ((self.extent_bytes / CHUNKS_AN_EXTENT).min(MIB) / self.block_bytes).max(1)
+            * self.block_bytes
     }
 
     /// The most that a chunk takes on disk.
@@ -156,6 +159,21 @@ impl Geometry {
     /// What those hold, less one for the metadata.
     pub(crate) fn longest_body_bytes(&self) -> u64 {
         (self.most_chunks() as u64 - 1) * u64::from(self.chunk_bytes())
+    }
+
+    /// The length to hold against a disk's longest body, for a link of parts of these sizes.
+    ///
+    /// Each part ends its last chunk. So this is their sum, unless some real disk would run out of
+    /// chunks. It is then raised until it is too long for each such disk.
+    pub fn linked_bytes(parts: &[u64]) -> u64 {
+        let too_long = (1..=CHUNKS_AN_EXTENT).filter_map(|mibs| {
+            // Extents of so many whole MiB all have one size of chunk.
+            let [least, most] = [0, MIB - 1].map(|more| Self::new(0, Some(mibs * MIB + more)));
+            let chunk_bytes = least.chunk_bytes().into();
+            let bytes: u64 = parts.iter().map(|it| it.next_multiple_of(chunk_bytes)).sum();
+            (bytes > least.longest_body_bytes()).then(|| bytes.min(most.longest_body_bytes() + 1))
+        });
+        too_long.fold(parts.iter().sum(), u64::max)
     }
 
     /// The most chunk bytes in one batch of the log.
@@ -188,5 +206,27 @@ impl Geometry {
     pub(crate) fn packed_bytes(&self) -> u32 {
         let padded_writes = (self.extent_bytes + self.extent_bytes / 3) / self.scan_bytes() + 2;
         self.extent_bytes - self.chunk_footprint() - padded_writes * self.sector_bytes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_counts_as_too_long_for_just_the_disks_that_lack_the_chunks() {
+        let mib = u64::from(MIB);
+        for extent_mibs in [1, 2, 4, 8, 16, 32, 128] {
+            let geometry = Geometry::new(0, Some(extent_mibs * MIB));
+            for part_bytes in [5 * mib, 5 * mib + 1, 8_000_000, 100 * mib - 1] {
+                let chunks = part_bytes.div_ceil(geometry.chunk_bytes().into()) as usize;
+                let most = (geometry.most_chunks() - 1) / chunks;
+                let fits = |count| {
+                    Geometry::linked_bytes(&vec![part_bytes; count])
+                        <= geometry.longest_body_bytes()
+                };
+                assert!(fits(most) && !fits(most + 1), "{part_bytes} in {geometry:?}");
+            }
+        }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cairn_map::Bucket;
-use cairn_store::{Attributes, Key, Version};
+use cairn_store::{Attributes, Geometry, Key, Version};
 
 use super::address::Address;
 use super::claim::{Claim, Ending, Proposer, Replaced, Write};
@@ -112,7 +112,7 @@ impl Coordinator {
             let record = self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
             let (versions, sizes) = found?;
             let size_bytes = sizes.iter().sum();
-            self.require_fit(&key, size_bytes).await?;
+            self.require_fit(&key, Geometry::linked_bytes(&sizes)).await?;
             // Too few larger uploads fit on a disk for their entries to fill its headroom.
             if size_bytes < self.node.config.min_part_bytes {
                 self.require_room_for_entry(&key, EntryFor::Ending).await?;

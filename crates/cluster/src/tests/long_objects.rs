@@ -34,6 +34,21 @@ async fn such_a_completion_is_refused_and_its_upload_stays_open() {
     assert!(!stage.is_behind(3));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_completion_is_refused_if_its_parts_end_in_more_chunks_than_one_member_allows() {
+    let disks = [4, 4, 1].map(|mibs| Geometry::new(600 << 20, Some(mibs << 20)));
+    let stage = Stage::with_disks(&disks, vec![[1, 2, 3]], Stage::config()).await;
+    // Extents of 1 MiB allow one chunk less.
+    let (id, numbers) = (stage.begin("k").await, Vec::from_iter(1..=8148));
+    for batch in numbers.chunks(32) {
+        let puts = batch.iter().map(|&number| stage.put_part(id, number, body(1, 100)));
+        futures::future::try_join_all(puts).await.unwrap();
+    }
+    assert_eq!(stage.complete(id, &numbers).await, Err(Error::TooLarge));
+    assert_eq!(stage.complete(id, &numbers[1..]).await.err(), None);
+    assert!(!stage.is_behind(3));
+}
+
 /// Gives the answers to a put while the third is away, and then to a get and a listing without the first.
 async fn put_behind_the_thirds_back() -> [Result<(), Error>; 3] {
     let stage = with_small_extents_on_the_third_disk().await;
