@@ -1,7 +1,9 @@
 //! Listings of objects and of uploads.
 
+use std::sync::LazyLock;
+
 use base64_simd::URL_SAFE_NO_PAD;
-use cairn_cluster::{ListQuery, Listing, ObjectInfo, UploadId};
+use cairn_cluster::{ListQuery, Listing, MAX_KEY_BYTES, ObjectInfo, UploadId};
 use cairn_map::Bucket;
 use hyper::HeaderMap;
 use s3s::dto::*;
@@ -17,6 +19,15 @@ const MAX_ENTRIES_A_PAGE: i32 = 1000;
 pub fn page_size(wanted: Option<i32>) -> S3Result<usize> {
     let size = wanted.unwrap_or(MAX_ENTRIES_A_PAGE).min(MAX_ENTRIES_A_PAGE);
     size.try_into().map_err(|_| s3_error!(InvalidArgument, "a page's size cannot be negative"))
+}
+
+/// Release 0.2.0 could store the empty key, but clients take an empty marker for none. This one is
+/// too long to be any other key's.
+static EMPTY_KEYS_MARKER: LazyLock<String> = LazyLock::new(|| "-".repeat(MAX_KEY_BYTES + 1));
+
+/// What a client sends to get the page after `listing`.
+pub fn next_marker<T>(listing: &Listing<T>) -> Option<String> {
+    listing.next.as_ref().map(|key| if key.is_empty() { &*EMPTY_KEYS_MARKER } else { key }).cloned()
 }
 
 /// A page that was asked for, and how to write the keys on it. XML cannot carry every key, so
@@ -38,10 +49,11 @@ impl Page {
         if encoding.as_ref().is_some_and(|name| name.as_str() != EncodingType::URL) {
             return Err(s3_error!(InvalidArgument, "the only encoding-type is url"));
         }
+        let key_of = |marker| if marker == *EMPTY_KEYS_MARKER { String::new() } else { marker };
         let query = ListQuery {
             prefix: prefix.unwrap_or_default(),
             delimiter: delimiter.filter(|text| !text.is_empty()),
-            after: after.filter(|text| !text.is_empty()),
+            after: after.filter(|text| !text.is_empty()).map(key_of),
             limit: page_size(size)?,
             possibly_stale: allows_stale(headers)?,
         };
@@ -118,7 +130,7 @@ impl Operations {
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(bucket),
             marker: page.write(page.query.after.as_deref().unwrap_or_default()),
-            next_marker: page.write_if_any(&listing.next),
+            next_marker: page.write_if_any(&next_marker(&listing)),
             contents: page.objects(&listing, true),
             common_prefixes: page.prefixes(&listing),
             is_truncated: Some(listing.next.is_some()),
@@ -164,7 +176,8 @@ impl Operations {
             contents: page.objects(&listing, input.fetch_owner == Some(true)),
             common_prefixes: page.prefixes(&listing),
             is_truncated: Some(listing.next.is_some()),
-            next_continuation_token: listing.next.map(|key| URL_SAFE_NO_PAD.encode_to_string(key)),
+            next_continuation_token: next_marker(&listing)
+                .map(|key| URL_SAFE_NO_PAD.encode_to_string(key)),
             encoding_type: page.encoding,
             ..Default::default()
         }))
@@ -208,7 +221,7 @@ impl Operations {
             common_prefixes: page.prefixes(&listing),
             key_marker: page.write_if_any(&page.query.after),
             upload_id_marker: input.upload_id_marker,
-            next_key_marker: page.write_if_any(&listing.next),
+            next_key_marker: page.write_if_any(&next_marker(&listing)),
             next_upload_id_marker: last.map(|(_, id)| id.to_string()),
             is_truncated: Some(listing.next.is_some()),
             max_uploads: Some(page.query.limit as i32),
@@ -217,5 +230,20 @@ impl Operations {
             encoding_type: page.encoding,
             ..Default::default()
         }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_next_page_begins_after_the_last_key_even_if_that_is_empty() {
+        for key in ["", "\0", "-", &"-".repeat(MAX_KEY_BYTES)] {
+            let listing =
+                Listing::<()> { entries: vec![], prefixes: vec![], next: Some(key.into()) };
+            let page = Page::new(None, None, next_marker(&listing), None, None, &HeaderMap::new());
+            assert_eq!(page.unwrap().query.after, listing.next);
+        }
     }
 }

@@ -9,7 +9,7 @@ use s3s::xml::{SerResult, SerializeContent, Serializer};
 use s3s::{HttpResponse, S3Result, s3_error};
 
 use super::direct::parameter;
-use super::list::Page;
+use super::list::{Page, next_marker};
 use super::{Operations, owner};
 use crate::error::OrS3Error;
 use crate::guard::Permit;
@@ -42,7 +42,7 @@ impl Operations {
             common_prefixes: page.prefixes(&listing),
             key_marker: page.write(page.query.after.as_deref().unwrap_or_default()),
             version_id_marker: Some(after_id.map(|id| id.to_string()).unwrap_or_default()),
-            next_key_marker: page.write_if_any(&listing.next),
+            next_key_marker: page.write_if_any(&next_marker(&listing)),
             next_version_id_marker: listing.next.is_some().then(|| next_id.to_string()),
             is_truncated: Some(listing.next.is_some()),
             name: Some(bucket.name.clone()),
@@ -58,7 +58,8 @@ impl Operations {
         }))
     }
 
-    /// Release 0.2.0 could store it. A client that goes on from one of its versions sends no `key-marker`.
+    /// Release 0.2.0 could store it. A client that goes on from such an entry, and not from the page's
+    /// own markers, sends no `key-marker`.
     async fn require_the_empty_key(&self, bucket: &Bucket) -> S3Result<()> {
         match self.coordinator.get_ignoring_tags(bucket, "", ByteRange::Nothing.into()).await {
             Err(Error::NoSuchKey) => {
