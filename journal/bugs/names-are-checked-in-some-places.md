@@ -22,4 +22,4 @@ No expiry is promised of an object that can get no marker. [Why so](../which-nam
 While versioning is enabled, an older object with a zero byte in its key can get no delete marker. So it does not expire, and a plain delete gets 400. `cairn admin jobs` says so, and a delete of the version `null` removes it.
 `known_issue_a_key_with_a_zero_byte_can_get_no_delete_marker`.
 
-By reading: if the console of 0.2.0 stored an object with the empty key, a listing of objects with pages of one key cannot go on from it.
+This fix [made a listing of uploads skip some](an-old-zero-key-hides-uploads.md), and [left paging from the empty key broken](a-page-ends-on-the-empty-key.md). Both are mended.
