@@ -104,6 +104,15 @@ fn an_idle_drive_that_fails_only_writes_lets_no_other_node_stop() {
         std::thread::sleep(Duration::from_millis(400));
         let verdict = cluster.admin(&["safe-to-stop", "n2", "--wait", "10s"]);
         assert!(verdict.is_err(), "a drive that takes no write counts as a copy");
+        // On a busy machine, one verdict may have another reason.
+        let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[0]);
+        let disk = format!("({} on n3)", cluster.manifest.nodes[2].disks[0].display());
+        eventually("a refusal that names the drive", || {
+            let verdict = client.text_with_token("/v1/safe-to-stop?node=n2");
+            let verdict = verdict.map_err(|it| it.to_string())?;
+            assert!(verdict.contains(r#""safe":false"#), "{verdict}");
+            verdict.contains(&disk).then_some(()).ok_or(verdict)
+        });
     }
 }
 

@@ -193,14 +193,28 @@ async fn a_listing_repeats_nothing_after_a_null_version_that_was_replaced() {
     }
     let mut query = ListQuery { limit: 2, ..ListQuery::default() };
     let first = stage.client.list_versions(&stage.bucket, &query, None).await.unwrap();
-    let [newer, last] = [0, 1].map(|at| first.entries[at].1.info.version_id);
+    let last = first.entries[1].1.info.version_id;
     assert_eq!(last, VersionId::Null);
     stage.set_versioning(Suspended).await;
     stage.put("k", &body(2, 10)).await.unwrap();
     query.after = first.next;
     let second = stage.client.list_versions(&stage.bucket, &query, Some(last)).await;
-    let repeats = second.is_ok_and(|it| it.entries.iter().any(|it| it.1.info.version_id == newer));
-    assert!(!repeats, "a version is listed twice");
+    assert_eq!(second.err(), Some(Error::LostMarker));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_goes_on_with_the_next_key_after_a_null_version_that_is_the_oldest() {
+    let stage = Stage::new().await;
+    stage.put("k", &body(1, 10)).await.unwrap();
+    stage.set_versioning(Enabled).await;
+    for name in ["k", "k", "later"] {
+        stage.put(name, &body(2, 10)).await.unwrap();
+    }
+    let query = ListQuery { after: Some("k".into()), limit: 9, ..ListQuery::default() };
+    let page =
+        stage.client.list_versions(&stage.bucket, &query, Some(VersionId::Null)).await.unwrap();
+    assert_eq!(Vec::from_iter(page.entries.iter().map(|(name, _)| name)), ["later"]);
+    assert_eq!(page.next, None);
 }
 
 #[tokio::test(start_paused = true)]
