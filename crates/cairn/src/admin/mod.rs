@@ -8,6 +8,7 @@ mod console;
 pub mod disputes;
 mod maintenance;
 mod objects;
+pub mod parting;
 mod plots;
 pub mod put_back;
 mod service;

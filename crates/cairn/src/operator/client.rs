@@ -18,7 +18,8 @@ use crate::admin::api::{
     Nodes, SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopScope, StopVerdict, USAGE_PATH, UsageReport,
     VERIFY_PATH, VersionName,
 };
-use crate::admin::put_back::{self, Holdings, Request};
+use crate::admin::parting::History;
+use crate::admin::put_back::{self, Comparison, Holdings, Request};
 use crate::daemon::Verification;
 use crate::manifest::{Manifest, ManifestNode};
 
@@ -181,6 +182,12 @@ impl std::fmt::Display for InDoubt {
 }
 
 impl PutBackSession {
+    pub fn compare(&self, disk: &History) -> Result<Comparison> {
+        let request = self.agent.post(&self.url);
+        self.client
+            .parse(request.header("authorization", &self.client.authorization).send_json(disk))
+    }
+
     /// With all the key's versions.
     pub fn holdings(&self, bucket: &str, key: &str) -> Result<Holdings> {
         let page = |after: Option<String>| {

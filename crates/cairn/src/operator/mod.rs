@@ -117,7 +117,7 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
     let (client, status) = connect(&args)?;
     match &args.action {
         Action::SafeToStop(question) => return question.run(&args, &client),
-        Action::PutBack(export) => return export.run(&args, &client, &status),
+        Action::PutBack(export) => return export.run(&args, &client),
         Action::SaveSettings { file } => settings::save(&args, &client, file),
         Action::RestoreSettings { file } => settings::restore(&args, &client, file),
         Action::Disputes(selection) => selection.list(&args, &client, &status),
