@@ -16,7 +16,7 @@ Kind: lost data. Status: partly fixed. Found by: a tester who checked the record
 
 ## What is left
 
-These were found by reading, and have no test.
+These were found by reading. Two have a scene: `known_issue_replace_erases_the_last_good_copy_on_a_drive_that_reads_as_zeros`, `known_issue_replace_erases_the_last_good_copy_if_the_others_have_rotted_unnoticed`.
 
 - The guard does not hold where only one member is left, as nothing could then end the wait, nor under `format_unasked`. It cannot know of rot that no member has met.
 - A drive that reads as zeros during the command looks like a new one.

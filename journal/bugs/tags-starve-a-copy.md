@@ -33,7 +33,7 @@ In the case above, the cluster is now whole within 10 s, but in one run of two, 
 A lease still lasts its term if the answer that names it is lost or late, or if a background copy, or a body that turns to another member, is dropped while it opens.
 
 A tester's ranged gets hung up within 3 ms while the object's tags changed. Disks that were 16% full showed up to 206%, and puts got 507 for a minute, as they did before these fixes. The cause is not known: a get that is dropped while it opens does release its lease.
-Two scenes that hang up at each moment of a get did not show it, so it has no test.
+Two scenes that hang up at each moment of a get did not show it. [One cause has been shown since](hung-up-gets-hold-room.md).
 
 ## Test
 

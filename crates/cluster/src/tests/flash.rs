@@ -102,3 +102,28 @@ async fn hung_caches_delay_no_put_and_stall_no_get() {
     }
     assert!(stage.count("flash_timeouts") > 0);
 }
+
+async fn read_again_an_object_in_parts_of(part_bytes: usize) {
+    let ((stage, _), bytes) = (with_flash().await, body(1, 2 * part_bytes));
+    let id = stage.begin("k").await;
+    for (number, part) in (1..).zip(bytes.chunks(part_bytes)) {
+        stage.put_part(id, number, bytes.slice_ref(part)).await.unwrap();
+    }
+    stage.complete(id, &[1, 2]).await.unwrap();
+    assert!(reads_a_disk(&stage, 1, 0..bytes.len()).await);
+    for _ in 0..3 {
+        reads_a_disk(&stage, 1, 0..bytes.len()).await;
+    }
+    assert!(!reads_a_disk(&stage, 1, 0..bytes.len()).await, "the fifth get still reads a disk");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_whose_parts_are_whole_blocks_is_served() {
+    read_again_an_object_in_parts_of(3 * WINDOW).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the fifth get still reads a disk")]
+async fn known_issue_the_flash_cache_does_not_serve_an_object_with_odd_parts() {
+    read_again_an_object_in_parts_of(3 * WINDOW + 77).await;
+}

@@ -132,6 +132,22 @@ fn the_members_do_not_wait_for_a_lost_disk_that_is_overwritten_while_it_hands_ov
     });
 }
 
+/// Restarts A with one bit of each superblock flipped. A second call undoes that.
+async fn flip_superblocks(stage: &Stage) {
+    stage.machine(A).stop().await;
+    for offset in cairn_store::superblock_offsets(stage.layout.geometry.disk_bytes) {
+        let drive = stage.machine(A).drives().remove(0);
+        let (mut image, mut sector) = {
+            let disk = drive.disk();
+            (disk.snapshot(), disk.peek(offset, 512))
+        };
+        sector[500] ^= 1;
+        image.write(offset, sector.into());
+        drive.disk().swap_medium(image);
+    }
+    stage.machine(A).start();
+}
+
 /// A gives the same wrong superblocks for a while, and has the only good copy.
 #[test]
 fn a_disk_that_does_not_open_is_not_formatted_while_its_members_have_damage() {
@@ -139,21 +155,7 @@ fn a_disk_that_does_not_open_is_not_formatted_while_its_members_have_damage() {
     holds_with(adjust, async |stage| {
         sleep(ms(1500)).await;
         let (kept, value) = (stage.disk(A).id, stage.client(READER).get(KEY).await);
-        let flip_superblocks = async || {
-            stage.machine(A).stop().await;
-            for offset in cairn_store::superblock_offsets(stage.layout.geometry.disk_bytes) {
-                let drive = stage.machine(A).drives().remove(0);
-                let (mut image, mut sector) = {
-                    let disk = drive.disk();
-                    (disk.snapshot(), disk.peek(offset, 512))
-                };
-                sector[500] ^= 1;
-                image.write(offset, sector.into());
-                drive.disk().swap_medium(image);
-            }
-            stage.machine(A).start();
-        };
-        flip_superblocks().await;
+        flip_superblocks(&stage).await;
         rot_bytes(&stage, &[B, C], &[50]).await;
         stage.probe().await;
         sleep(ms(5000)).await;
@@ -162,11 +164,73 @@ fn a_disk_that_does_not_open_is_not_formatted_while_its_members_have_damage() {
         sleep(ms(3000)).await;
         assert_eq!(stage.disk(A).id, kept, "the last good copy is erased");
 
-        flip_superblocks().await;
+        flip_superblocks(&stage).await;
         until_nothing(async || {
             let found = stage.client(READER).get(KEY).await;
             (found != value).then(|| format!("{found:?}"))
         })
         .await
     });
+}
+
+#[derive(Clone, Copy)]
+enum Misreading {
+    /// The others know that their copies have rotted.
+    Zeros,
+    /// They have not noticed it.
+    Superblocks,
+}
+
+/// A has the only good copy, and misreads for a while.
+fn misread_the_last_good_copy(misreading: Misreading, is_replaced: bool) {
+    let adjust = |it: &mut Layout| (it.formats_unasked, it.config.cache_bytes) = (false, 0);
+    holds_with(adjust, async move |stage| {
+        let drive = stage.machine(A).drives().remove(0);
+        let set_fault = async |is_on| match misreading {
+            Misreading::Superblocks => flip_superblocks(&stage).await,
+            Misreading::Zeros => {
+                stage.machine(A).stop().await;
+                drive.disk().read_as_zeros(if is_on { u64::MAX } else { 0 });
+                stage.machine(A).start();
+            }
+        };
+        sleep(ms(1500)).await;
+        let value = stage.client(READER).get(KEY).await;
+        set_fault(true).await;
+        rot_bytes(&stage, &[B, C], &[50]).await;
+        if matches!(misreading, Misreading::Zeros) {
+            stage.probe().await;
+        }
+        sleep(ms(5000)).await;
+        if is_replaced {
+            stage.machine(A).offer_drives();
+        }
+        sleep(ms(3000)).await;
+        set_fault(false).await;
+        let copy = drive.contents().autopsy().read(&stage.store_key(KEY));
+        assert!(copy.is_some(), "the last good copy is erased");
+        until_nothing(async || {
+            let found = stage.client(READER).get(KEY).await;
+            (found != value).then(|| format!("a get gives {found:?}"))
+        })
+        .await
+    });
+}
+
+#[test]
+fn the_last_good_copy_outlasts_wrong_reads_if_its_disk_is_left_alone() {
+    misread_the_last_good_copy(Misreading::Zeros, false);
+    misread_the_last_good_copy(Misreading::Superblocks, false);
+}
+
+#[test]
+#[should_panic(expected = "all say: the last good copy is erased")]
+fn known_issue_replace_erases_the_last_good_copy_on_a_drive_that_reads_as_zeros() {
+    misread_the_last_good_copy(Misreading::Zeros, true);
+}
+
+#[test]
+#[should_panic(expected = "all say: the last good copy is erased")]
+fn known_issue_replace_erases_the_last_good_copy_if_the_others_have_rotted_unnoticed() {
+    misread_the_last_good_copy(Misreading::Superblocks, true);
 }

@@ -1,6 +1,7 @@
 //! Lifecycle rules expire all that is due, and nothing else.
 
 mod ages;
+mod delays;
 mod leaps;
 mod locks;
 mod lost_rules;
