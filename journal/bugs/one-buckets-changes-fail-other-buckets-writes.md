@@ -8,7 +8,7 @@ Kind: security. Status: fixed. Found by: the review of commit fa590a3d.
 
 **Fix.** After a spell of fences, a change that would fence [waits for a lull](../lulls-between-fences.md) of one second. In the same run, none of 631 failed.
 
-**Where else.** Versioning, Object Lock, making a bucket private and deleting one fence too. All pass `Coordinator::change`, which tries the change on a copy of the map, so there is no list to keep. Revocations have lulls of their own. A bucket is reopened at most once for each closing, and that does not wait.
+**Where else.** Versioning, Object Lock, making a bucket private and deleting one fence too. All pass `Coordinator::change`, which [goes by the kind of change](overlapping-changes-slip-past-the-lull.md). Revocations have lulls of their own. A bucket is reopened at most once for each closing, and that does not wait.
 
 **Test.** `conditional_writes_succeed_while_other_buckets_keep_changing_through_every_node` and `conditional_writes_succeed_while_an_operator_revokes_many_keys`.
 

@@ -4,7 +4,7 @@
 //! has heard of it serves a coordinator that has not. So a change that fences is *in force* once a
 //! quorum of every partition has heard of it, and until then some nodes may go on without it.
 
-use crate::{Bucket, Change, Epoch, Level, Map, Privilege, Setting};
+use crate::{Bucket, Change, Epoch, Level, Map, Privilege, Public, Setting};
 
 impl Map {
     /// Whether taking a right away fences. Below this level, a node finds out only by asking.
@@ -16,6 +16,19 @@ impl Map {
     pub fn is_fenced_by(&self, change: &Change) -> bool {
         let mut next = self.successor();
         next.amend(change).is_ok() && next.fenced_at > self.fenced_at
+    }
+
+    /// Whether a `change` to a bucket could fence, with any other changes to it landing first.
+    pub fn may_be_fenced_by(&self, change: &Change) -> bool {
+        match change {
+            Change::Configure { setting, .. } => match *setting {
+                Setting::Versioning(_) | Setting::Lock(_) | Setting::Lifecycle(_) => true,
+                Setting::PublicRead(public) => public < Public::Listed && self.fences_rights(),
+                Setting::Cors(_) | Setting::Tags(_) | Setting::Quota(_) => false,
+            },
+            Change::CreateBucket { access, .. } => access.has_lock,
+            _ => self.is_fenced_by(change),
+        }
     }
 
     /// Comes with every change that takes away a right on objects.
@@ -63,7 +76,7 @@ impl Map {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{AccessKey, ClusterId, Grant, PrefixRight, Public, Right};
+    use crate::{AccessKey, ClusterId, Grant, PrefixRight, Right};
 
     #[test]
     fn only_taking_a_right_away_fences_and_only_from_the_third_level_on() {

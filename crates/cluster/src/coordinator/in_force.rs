@@ -118,12 +118,12 @@ impl Coordinator {
         Ok(made?)
     }
 
-    /// Holds up a change to a bucket during a lull between fences, if it would fence.
+    /// Holds up a change to a bucket during a lull between fences, if it may fence.
     pub(super) async fn await_turn_to_fence(&self, change: &Change) -> Result<(), Error> {
         let node = &self.node;
         let deadline = node.now() + node.config.fence_lull * MAX_WAIT_LULLS;
         let delay = || node.follower.lulls.lock().delay(node.now());
-        while let Some(delay) = delay().filter(|_| node.map().is_fenced_by(change)) {
+        while let Some(delay) = delay().filter(|_| node.map().may_be_fenced_by(change)) {
             if node.now() + delay > deadline {
                 return Err(Error::Overloaded);
             }

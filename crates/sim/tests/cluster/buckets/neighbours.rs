@@ -13,6 +13,14 @@ use futures::future::{join, join_all};
 
 use crate::stage::*;
 
+fn layout() -> Layout {
+    let mut layout = Layout::plain(5);
+    layout.config.fence_lull = Config::default().fence_lull;
+    layout.config.quorum_timeout = Config::default().quorum_timeout;
+    layout.timing = Timing::Random(ms(80));
+    layout
+}
+
 /// Makes change `turn` of those that keep fencing for the bucket `number`.
 async fn fence(world: &World, node: NodeId, number: usize, turn: usize) -> Result<(), Error> {
     let machine = world.machine(node);
@@ -34,13 +42,6 @@ async fn fence(world: &World, node: NodeId, number: usize, turn: usize) -> Resul
 
 /// Makes conditional puts while fifteen others each keep making a `change`, given their number and turn.
 fn writes_succeed_beside(change: impl AsyncFn(&World, usize, usize) + Copy + Sync + 'static) {
-    let layout = || {
-        let mut layout = Layout::plain(5);
-        layout.config.fence_lull = Config::default().fence_lull;
-        layout.config.quorum_timeout = Config::default().quorum_timeout;
-        layout.timing = Timing::Random(ms(80));
-        layout
-    };
     let scene = async move |world: Rc<World>| {
         let is_over = Cell::new(false);
         let keep_fencing = async |number| {
@@ -83,4 +84,30 @@ fn conditional_writes_succeed_while_an_operator_revokes_many_keys() {
         });
         revoked.await.expect("it runs").expect("all is well");
     });
+}
+
+#[test]
+fn a_change_has_its_turn_beside_others_that_fence_only_because_they_overlap() {
+    let scene = async |world: Rc<World>| {
+        let overlap = async |number: u64| {
+            sleep(ms(100 * number)).await;
+            let machine = world.machine(A);
+            let changed = machine.perform(async move |host| {
+                let (node, name) = (host.coordinator(), format!("greedy-{number}"));
+                node.create_bucket(&name, 0, BucketAccess::default()).await?;
+                let id = node.bucket(&name).await?.id;
+                let set = |public| node.configure(id, Setting::PublicRead(public));
+                let (opened, closed) = join(set(Public::Listed), set(Public::No)).await;
+                opened.and(closed)
+            });
+            changed.await.expect("it runs").expect("all is well");
+        };
+        let change = async {
+            sleep(ms(3000)).await;
+            fence(&world, B, 0, 0).await.expect("the other bucket has its turn");
+        };
+        join(join_all((0..150).map(&overlap)), change).await;
+        Ok(())
+    };
+    campaign(4).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
 }
