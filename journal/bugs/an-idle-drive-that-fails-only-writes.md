@@ -7,7 +7,7 @@ Kind: errors. Status: fixed. Found by: a tester of exports and health.
 **Cause.** [The probe of an idle drive](an-idle-dead-drive-passes-for-a-copy.md) (`upkeep/disk/watchdog.rs`) only reads, and does not look at the bytes.
 
 **Fix.** Before `safe-to-stop` approves, each node that shares a partition with the stopping ones tries its disks: a superblock must read as more than zeros, and the disk raises its stamp, which writes and flushes. A failed write fails the disk as any other does.
-This needs feature level 3. `/health/whole` still only reads, so it learns of such a drive at its next use or trial. [Why so](../what-the-operator-is-told.md).
+That node must know feature level 3. `/health/whole` still only reads, so it learns of such a drive at its next use or trial. [Why so](../what-the-operator-is-told.md).
 
 **Where else it was sought.** [A drive that has just hung](safe-to-stop-beside-a-hung-drive.md) passed too. `drain` copies before it lets go, and so finds the fault by itself.
 

@@ -1,6 +1,6 @@
 # `safe-to-stop` approves beside a drive that has just hung
 
-Kind: errors. Status: fixed, from feature level 3 on. Found by: a tester of the operator's tools.
+Kind: errors. Status: fixed, for nodes that know feature level 3. Found by: a tester of the operator's tools.
 
 **How it showed.** A drive hung in an idle cluster. For up to 14 s another node was safe to stop, and after that stop 12 of 12 puts got 503.
 

@@ -49,23 +49,34 @@ pub async fn judge_stop(daemon: &Daemon, nodes: &Nodes, scope: StopScope) -> Ans
     };
     let asked = stream::iter(Vec::from_iter(map.nodes().cloned())).map(ask);
     let stopping = asked.buffer_unordered(NODES_AT_ONCE).flat_map(stream::iter).collect().await;
-    let to_registry =
-        async { if scope.etcd_stays { Ok(None) } else { host.risk_to_the_registry(&ids).await } };
-    let risks = match tokio::try_join!(host.risks_of_stopping(&ids, &stopping), to_registry) {
-        Ok((risks, None)) if risks.is_empty() && map.active_level() >= Level::THIRD => {
-            host.risks_from_faults(&ids, &exercise_partners(daemon, &map, &ids).await)
+    let to_registry = async {
+        if scope.etcd_stays { Ok(None) } else { host.risk_to_the_registry(&ids, &stopping).await }
+    };
+    let judged =
+        tokio::try_join!(host.risks_of_stopping(&ids, &stopping), to_registry, host.reports());
+    let risks = match judged {
+        Ok((risks, None, reports)) if risks.is_empty() => {
+            // An upgrade stops every node before the level is raised. A trial leaves nothing that an
+            // older release cannot read, so it is enough that the node knows the call.
+            let levels = reports.into_iter().filter_map(|(id, it)| Some((id, it.release?.level)));
+            let levels = BTreeMap::from_iter(levels);
+            let can_try =
+                |id: &NodeId| levels.get(id).copied().unwrap_or(map.active_level()) >= Level::THIRD;
+            let able = map.node_ids().filter(can_try).collect();
+            host.risks_from_faults(&ids, &exercise_partners(daemon, &map, &ids, &able).await)
         }
-        Ok((risks, to_registry)) => to_registry.into_iter().chain(risks).collect(),
+        Ok((risks, to_registry, _)) => to_registry.into_iter().chain(risks).collect(),
         Err(error) => vec![format!("writes need the registry while a node is away: {error}")],
     };
     Ok(StopVerdict { safe: risks.is_empty(), risks })
 }
 
-/// Has the nodes that share a partition with `nodes` try their disks. Gives those that fail.
+/// Has the `able` nodes that share a partition with `nodes` try their disks. Gives those that fail.
 async fn exercise_partners(
     daemon: &Daemon,
     map: &Map,
     nodes: &BTreeSet<NodeId>,
+    able: &BTreeSet<NodeId>,
 ) -> BTreeMap<DiskId, String> {
     let needed = map.stop_blockers(nodes, |_| false).into_iter();
     let partners = &BTreeSet::from_iter(needed.map(|(disk, _)| map.seated(disk).node)) - nodes;
@@ -77,7 +88,8 @@ async fn exercise_partners(
                 .collect()
         })
     };
-    let partners = Vec::from_iter(partners.into_iter().filter_map(|id| map.node(id).cloned()));
+    let partners =
+        Vec::from_iter(partners.intersection(able).filter_map(|&id| map.node(id).cloned()));
     stream::iter(partners)
         .map(exercise)
         .buffer_unordered(NODES_AT_ONCE)

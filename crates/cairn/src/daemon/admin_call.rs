@@ -54,7 +54,7 @@ pub enum AdminCall {
     CurrentVersion(DiskId, Key),
     /// Answered with some of this disk's disputed objects from this key on, and where to go on.
     Disputed(DiskId, Key),
-    /// Answered with the disks that fail a trial, and how. It needs the third feature level.
+    /// Answered with the disks that fail a trial, and how. The node must know the third feature level.
     ExerciseDisks,
 }
 

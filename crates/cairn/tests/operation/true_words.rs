@@ -197,9 +197,27 @@ fn an_idle_drive_that_reads_as_zeros_lets_no_other_node_stop() {
 
 #[test]
 fn an_idle_drive_that_has_just_hung_lets_no_other_node_stop() {
-    let cluster = Cluster::dev(&["--disks", "1", "--faults"]);
+    expect_refusal_beside_a_hung_drive(&Cluster::dev(&["--disks", "1", "--faults"]));
+}
+
+#[test]
+fn a_hung_drive_lets_no_other_node_stop_before_the_level_is_raised_either() {
+    let etcd = EtcdCluster::start();
+    let settings = ["--set", "cluster.max_level=2", "--set", "storage.faults=true"];
+    let mut cluster = Cluster::set_up_with(&etcd, 3, &settings);
+    (0..3).for_each(|node| cluster.spawn(node, &["--format"]));
+    cluster.wait_until_whole();
+    cluster.end(2, Signal::TERM);
+    let path = cluster.config_path(2);
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("max_level = 2", "")).unwrap();
+    cluster.spawn(2, &[]);
+    cluster.wait_for_status("the upgrade", |it| (it.level, it.nodes[2].max_level) == (2, Some(3)));
+    expect_refusal_beside_a_hung_drive(&cluster);
+}
+
+fn expect_refusal_beside_a_hung_drive(cluster: &Cluster) {
     cluster.admin(&["safe-to-stop", "n2", "--wait", "2m"]).unwrap();
-    wait_until_idle(&cluster, 2);
+    wait_until_idle(cluster, 2);
     let hung = Control { slowdown: 2_000_000_000, ..Control::default() };
     hung.apply_to(&cluster.manifest.nodes[2].disks[0]).unwrap();
     // The fault takes 100 ms to apply.
@@ -225,6 +243,20 @@ fn a_machine_that_etcd_cannot_spare_is_not_safe_to_stop() {
             .ok_or(verdict)
     });
     cluster.admin(&["safe-to-stop", "n2", "--etcd-stays", "--wait", "2m"]).unwrap();
+}
+
+#[test]
+fn the_member_of_etcd_beside_a_node_in_maintenance_counts_as_stopped() {
+    let etcd = EtcdCluster::start_beside_the_nodes();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    cluster.admin(&["maintenance", "n3", "--for", "30m"]).unwrap();
+    cluster.admin(&["safe-to-stop", "n3", "--wait", "2m"]).unwrap();
+    let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[0]);
+    eventually("the reason", || {
+        let verdict =
+            client.text_with_token("/v1/safe-to-stop?node=n2").map_err(|it| it.to_string())?;
+        verdict.contains("only 1 of its 3 members").then_some(()).ok_or(verdict)
+    });
 }
 
 #[test]

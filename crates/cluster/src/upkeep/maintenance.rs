@@ -1,6 +1,7 @@
 //! Planned work: ending a maintenance on time, and judging whether nodes are safe to stop.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use cairn_map::{Change, DiskId, Map, NodeId, Presence, registry};
@@ -107,23 +108,30 @@ impl Host {
     }
 
     /// Why the registry would stop if the machines of `nodes` did. A machine is known by its address.
+    ///
+    /// Those of nodes that are `stopping` or in maintenance count as stopped, with their members.
     pub async fn risk_to_the_registry(
         &self,
         nodes: &BTreeSet<NodeId>,
+        stopping: &BTreeSet<NodeId>,
     ) -> Result<Option<String>, registry::Error> {
-        let (voters, map) = (self.node.env.registry.voters().await?, self.node.map());
-        let machine = |&id| map.node(id)?.address.parse::<std::net::SocketAddr>().ok();
-        let machines =
-            Vec::from_iter(nodes.iter().filter_map(machine).map(|it| it.ip().to_canonical()));
-        let (stopping, staying): (Vec<_>, Vec<_>) =
-            voters.iter().partition(|voter| voter.addresses.iter().any(|it| machines.contains(it)));
-        let left = staying.iter().filter(|it| it.answers).count();
-        let names = Vec::from_iter(stopping.iter().map(|it| it.name.as_str())).join(" and ");
-        Ok((!stopping.is_empty() && left <= voters.len() / 2).then(|| {
+        let (voters, map) =
+            (self.node.env.registry.voters().await?, self.follower().refresh().await?);
+        let runs_on = |voter: &registry::Voter, id| {
+            let address = map.node(id).and_then(|it| it.address.parse::<SocketAddr>().ok());
+            address.is_some_and(|it| voter.addresses.contains(&it.ip().to_canonical()))
+        };
+        let (going, others): (Vec<_>, Vec<_>) =
+            voters.iter().partition(|it| nodes.iter().any(|&id| runs_on(it, id)));
+        let away = || map.maintenance().map(|(id, _)| id).chain(stopping.iter().copied());
+        let left =
+            others.iter().filter(|it| it.answers && !away().any(|id| runs_on(it, id))).count();
+        let names = Vec::from_iter(going.iter().map(|it| it.name.as_str())).join(" and ");
+        Ok((!going.is_empty() && left <= voters.len() / 2).then(|| {
             format!(
                 "etcd's member {names} runs there too, and only {left} of its {} members would be left that \
-                 answer at `registry.etcd`, so writes would fail; bring the others back first, or give \
-                 --etcd-stays if the machine and etcd keep running",
+                 answer at `registry.etcd` and are not in maintenance, so writes would fail; bring the \
+                 others back first, or give --etcd-stays if the machine and etcd keep running",
                 voters.len()
             )
         }))
