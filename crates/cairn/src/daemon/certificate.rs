@@ -7,10 +7,12 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail};
 use parking_lot::RwLock;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::client::verify_server_cert_signed_by_trust_anchor;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
-use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
+use tokio_rustls::rustls::pki_types::{CertificateDer, UnixTime};
+use tokio_rustls::rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
+use tokio_rustls::rustls::{CertificateError, Error, RootCertStore, ServerConfig};
 
 use super::Daemon;
 use crate::config::{Flaw, TlsSettings, validity};
@@ -36,12 +38,43 @@ impl ResolvesServerCert for Certificate {
 }
 
 impl Certificate {
+    /// Of the first in its chain to expire.
     pub fn expiry(&self) -> Option<SystemTime> {
-        Some(validity(self.shown.read().cert.first()?).ok()?[1])
+        self.shown.read().cert.iter().filter_map(|it| Some(validity(it).ok()?[1])).min()
     }
 
     fn flaw(&self) -> Option<Flaw> {
         Flaw::of(self.shown.read().cert.first()?, Some(&self.host)).ok()?
+    }
+
+    /// Why those who trust what `cairn admin` trusts would refuse the `new` chain, if they accept the
+    /// one that is shown. Another authority is no reason, as clients may have been given that.
+    fn break_in(&self, new: &[CertificateDer<'static>]) -> Option<&'static str> {
+        let shown = self.shown.read().clone();
+        let mut roots = RootCertStore::empty();
+        let trusted = cairn_bench::authorities(self.files.authority_file.as_deref()).ok()?;
+        roots.add_parsable_certificates(trusted);
+        let (now, algorithms) =
+            (UnixTime::now(), default_provider().signature_verification_algorithms.all);
+        let verify = |chain: &[CertificateDer]| {
+            let (own, between) = chain.split_first().ok_or(Error::NoCertificatesPresented)?;
+            let own = ParsedCertificate::try_from(own)?;
+            verify_server_cert_signed_by_trust_anchor(&own, &roots, between, now, algorithms)
+        };
+        verify(&shown.cert).ok()?;
+        let Err(Error::InvalidCertificate(why)) = verify(new) else { return None };
+        match why {
+            CertificateError::ExpiredContext { .. }
+            | CertificateError::NotValidYetContext { .. } => {
+                Some("has an intermediate certificate that is outside its dates")
+            }
+            CertificateError::InvalidPurpose | CertificateError::InvalidPurposeContext { .. } => {
+                Some("is not for servers")
+            }
+            _ => verify(&[new, &shown.cert].concat())
+                .is_ok()
+                .then_some("lacks its intermediate certificate"),
+        }
     }
 
     /// Takes up what the files hold, unless fewer clients would accept that.
@@ -53,6 +86,9 @@ impl Certificate {
         if let Some(flaw) = Flaw::of(new.end_entity_cert()?, Some(&self.host))?
             && Some(flaw.locks_everybody_out()) > self.flaw().map(|it| it.locks_everybody_out())
         {
+            bail!("the one in `tls.certificate_file` {flaw}");
+        }
+        if let Some(flaw) = self.break_in(&new.cert) {
             bail!("the one in `tls.certificate_file` {flaw}");
         }
         *self.shown.write() = Arc::new(new);

@@ -4,8 +4,12 @@ use std::fs;
 use std::path::Path;
 
 use cairn::{AdminClient, READY_PATH};
+use rcgen::CertifiedIssuer;
+use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 
 use crate::harness::{Cluster, EtcdCluster, Signal, cairn, eventually, succeeded};
+
+const YEAR_3000_S: u64 = 32_503_680_000;
 
 fn replace_in(file: &Path, old: &str, new: &str) {
     fs::write(file, fs::read_to_string(file).unwrap().replace(old, new)).unwrap();
@@ -115,10 +119,49 @@ fn a_running_node_keeps_a_valid_certificate_rather_than_one_that_clients_would_r
 }
 
 #[test]
+fn a_running_node_keeps_a_whole_chain_rather_than_a_broken_one() {
+    let cluster = Cluster::dev(&["--tls"]);
+    let key = || rcgen::KeyPair::generate().unwrap();
+    let authority_until = |year: i32| {
+        let mut params = rcgen::CertificateParams::default();
+        params.distinguished_name.push(rcgen::DnType::CommonName, year.to_string());
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        params.not_after = rcgen::date_time_ymd(year, 1, 1);
+        params
+    };
+    let root = CertifiedIssuer::self_signed(authority_until(4000), key()).unwrap();
+    let [good, expired] = [3000, 2001]
+        .map(|it| CertifiedIssuer::signed_by(authority_until(it), key(), &root).unwrap());
+    let trusted = cluster.manifest.authority_file.as_ref().unwrap();
+    fs::write(trusted, fs::read_to_string(trusted).unwrap() + &root.pem()).unwrap();
+    let renew = |issuer: &CertifiedIssuer<rcgen::KeyPair>, purpose, between: &str| {
+        let mut params = rcgen::CertificateParams::new(["127.0.0.12".to_owned()]).unwrap();
+        params.extended_key_usages = vec![purpose];
+        let (key, file) = (key(), cluster.folder().join("n2/tls.pem"));
+        fs::write(&file, params.signed_by(&key, issuer).unwrap().pem() + between).unwrap();
+        fs::write(file.with_extension("key"), key.serialize_pem()).unwrap();
+    };
+
+    renew(&good, ServerAuth, &good.pem());
+    eventually("the expiry of the intermediate certificate", || {
+        let expiry_s = cluster.metric(1, "cairn_certificate_expiry_timestamp_seconds");
+        (expiry_s == YEAR_3000_S).then_some(()).ok_or(expiry_s.to_string())
+    });
+    for (issuer, purpose, between, flaw) in [
+        (&expired, ServerAuth, expired.pem(), "that is outside its dates"),
+        (&good, ServerAuth, String::new(), "lacks its intermediate certificate"),
+        (&good, ClientAuth, good.pem(), "is not for servers"),
+    ] {
+        renew(issuer, purpose, &between);
+        wait_for_warning(&cluster, flaw);
+        cluster.wait_until_ready(1);
+    }
+}
+
+#[test]
 fn a_node_that_starts_with_an_expired_certificate_serves_its_peers_and_is_warned_of() {
     let mut cluster = Cluster::dev(&["--tls"]);
-    let in_year_3000_s = 32_503_680_000;
-    assert!(cluster.metric(1, "cairn_certificate_expiry_timestamp_seconds") > in_year_3000_s);
+    assert!(cluster.metric(1, "cairn_certificate_expiry_timestamp_seconds") > YEAR_3000_S);
     let file = cluster.folder().join("n2/tls.pem");
     cluster.end(1, Signal::TERM);
     issue(&file, "127.0.0.12", [2000, 2001]);
