@@ -235,6 +235,9 @@ fn without_the_word_status_names_what_a_cold_start_would_wait_for() {
         fail_drive(&stage, A, true);
         stage.restart(A);
         until_warned("nothing would be served without 0 on n1.", true).await?;
+        let alone =
+            stage.machine(A).perform(async |it| it.diagnose_alone()).await.expect("it runs");
+        assert!(alone.warnings.concat().contains("power cut"), "its metrics would not count that");
         stage.order(Operation::SetNeverRestored(true)).await?;
         until_warned("power cut", false).await?;
         fail_drive(&stage, A, false);
