@@ -124,6 +124,24 @@ fn a_dead_node_is_given_up_on_time_though_no_controller_lasts_that_long() {
 }
 
 #[test]
+#[should_panic(expected = "all say: the dead node was never given up")]
+fn known_issue_a_controller_that_keeps_restarting_puts_off_a_rebuild() {
+    holds_with(with_rebuilds, async |stage| {
+        stage.machine(C).crash(Crash::Power);
+        for _ in 0..6 {
+            sleep(REBUILD_AFTER / 2).await;
+            let controller = || stage.registry.controller().filter(|&it| it != C);
+            until("there is a controller", || controller().is_some()).await?;
+            let machine = stage.machine(controller().expect("there is one"));
+            machine.crash(Crash::Process);
+            machine.start();
+        }
+        assert!(stage.disk(C).is_gone(), "the dead node was never given up");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_new_controller_gives_up_no_node_in_maintenance_however_long_that_has_been_away() {
     holds_with(with_rebuilds, async |stage| {
         stage.order(Operation::StartMaintenance(vec![C], REBUILD_AFTER * 1000)).await?;
