@@ -1,6 +1,6 @@
 # A running node swaps a valid certificate for one with a broken chain
 
-Kind: errors. Status: fixed. Found by: a tester of healing and of the operator's tools.
+Kind: errors. Status: partly fixed. Found by: a tester of healing and of the operator's tools.
 
 **How it showed.** A renewal with an expired intermediate certificate, or with none, locked out clients and `cairn admin`, and nothing warned. With one that had a day left, the metric said 90 days.
 
