@@ -36,3 +36,16 @@ This is what stays. The fear for acknowledged versions was mostly wrong. Two mem
 | One has lost it unnoticed | This is the run that looks like a failed put. It is disputed, so it is kept and gives an error. |
 
 The oracle's new excuse, `DisputedFailedPut`, takes a write that was never acknowledged, a later claim on its name on some drive, and a map with fewer than two voters after that. It does not cover the third row.
+
+## In a roll call
+
+Roll calls were at first left out, and [a seed found that](bugs/a-failed-put-is-handed-over-in-a-roll-call.md). They add a fourth way for all members to lack an acknowledged version: the rebuilt map has forgotten a move.
+
+| Option | Outcome |
+|---|---|
+| Wait for the end of the roll call | By reasoning, it never ends: it waits for this hand-over. |
+| Dispute after any claim, as at other times | A forgotten disk hands over its newest versions first, and its own claim then has the acknowledged ones beneath disputed. A scene shows that. |
+| Count only claims from before the copy of the map | Not built. It misses later claims that the members have. |
+| **Count only claims that are later than all the disk has of the name** | Chosen. A claim can miss a put only after its disk has left or gone back. |
+
+By reasoning, an acknowledged version can still be disputed, if two forgotten disks have it, one has missed a later claim, and that one looks when the other has handed over only the claim. It is then kept, and gives an error.

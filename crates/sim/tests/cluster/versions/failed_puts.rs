@@ -1,7 +1,10 @@
 //! A put that failed does not turn up after a claim that found it absent.
 
+use cairn_cluster::Operation;
+use cairn_map::Change;
+use cairn_map::registry::State;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::until;
+use cairn_sim::cluster::{Crash, Files, until};
 
 use super::*;
 
@@ -154,6 +157,102 @@ fn a_restored_member_disputes_its_failed_put_if_the_only_voter_is_behind() {
         no_rounds.into_iter().for_each(|it| it.release());
         stage.probe().await;
         settle_the_dispute(&stage, before).await
+    });
+}
+
+/// A is lost with a failed put, which `claim` passes over. It is next heard in a roll call.
+async fn hand_over_in_a_roll_call(stage: &Stage, claim: impl AsyncFn(&Stage) -> Current) -> Played {
+    stage.add_newcomer().await?;
+    drop(stage.fail_put([B, C]).await);
+    let (leaver, slow) = (stage.disk(A).id, stage.hold(A, [B, C, D], ""));
+    stage.order(Operation::DeclareLost(vec![leaver])).await?;
+    until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+    let before = claim(stage).await;
+    stage.machine(A).crash(Crash::Power);
+    stage.registry.restore(State::default());
+    drop(slow);
+    stage.machine(A).start();
+    stage.order(REBUILD).await?;
+    stage.probe().await;
+    settle_the_dispute(stage, before).await
+}
+
+#[test]
+fn a_failed_put_whose_retry_has_been_erased_is_disputed_in_a_roll_call() {
+    needs(Rule::VetHandOversByName, async |stage| {
+        hand_over_in_a_roll_call(&stage, retry_and_erase).await
+    });
+}
+
+#[test]
+fn a_failed_put_over_a_conditional_one_is_disputed_in_a_roll_call() {
+    needs(Rule::VetHandOversByName, async |stage| {
+        hand_over_in_a_roll_call(&stage, put_conditionally).await
+    });
+}
+
+async fn back_up_folders(stage: &Stage) -> Vec<Files> {
+    stage.let_reports_pass().await;
+    stage.machines().iter().map(|it| it.folder().files()).collect()
+}
+
+/// Leaves the nodes down.
+fn forget_every_map_since(stage: &Stage, folders: Vec<Files>) {
+    stage.registry.restore(State::default());
+    for (machine, files) in stage.machines().into_iter().zip(folders) {
+        machine.crash(Crash::Power);
+        machine.folder().replace(files);
+    }
+}
+
+#[test]
+#[should_panic(expected = "is not linearizable, at N")]
+fn known_issue_a_failed_put_appears_if_every_map_forgets_that_its_disk_has_left() {
+    holds_once_enabled(async |stage| {
+        stage.add_newcomer().await?;
+        let folders = back_up_folders(&stage).await;
+        drop(stage.fail_put([B, C]).await);
+        let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
+        stage.give_up(A).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        put_conditionally(&stage).await.ok();
+        forget_every_map_since(&stage, folders);
+        drop(away);
+        stage.machines().iter().for_each(|it| it.start());
+        stage.order(REBUILD).await?;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+/// A claim of a later epoch is handed over first, so the members have it and lack the versions beneath.
+#[test]
+fn a_roll_call_disputes_no_version_from_a_disk_that_the_map_has_forgotten() {
+    holds_once_enabled(async |stage| {
+        stage.add_newcomer().await?;
+        let folders = back_up_folders(&stage).await;
+        let images = [A, B, C].map(|node| (node, stage.snapshot(node)));
+        let leaver = stage.disk(C).id;
+        stage.order(Operation::Drain(vec![leaver])).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        let mut kept = Vec::new();
+        for _ in 0..40 {
+            kept.push(stage.add().await);
+        }
+        let epoch = stage.map().members(PARTITION).expect("it exists").epoch;
+        let fence = Change::Fence { partition: PARTITION, epoch };
+        stage.machine(READER).perform(async |host| host.node().propose(fence).await.is_ok()).await;
+        let current = put_conditionally(&stage).await;
+        forget_every_map_since(&stage, folders);
+        images.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        stage.machines().iter().for_each(|it| it.start());
+        stage.order(REBUILD).await?;
+        stage.until_current(current).await?;
+        stage.until_whole().await?;
+        for Kept { id, value } in kept {
+            assert_eq!(stage.by_id(id).await, Ok(Some(value)));
+        }
+        Ok(())
     });
 }
 

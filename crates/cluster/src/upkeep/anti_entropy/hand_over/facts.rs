@@ -16,6 +16,7 @@ use crate::key::{self, Kind};
 use crate::message::{Answer, Question, Refusal};
 use crate::recovery::Stamp;
 use crate::route::{Route, Seat};
+use crate::upkeep::anti_entropy::PAGE_ENTRIES;
 
 impl HandOver<'_> {
     /// What the map of this pass says about an entry.
@@ -295,7 +296,7 @@ impl HandOver<'_> {
         route: &Route,
         seats: &[Seat],
         key: &Key,
-        ours: Stat,
+        mut ours: Stat,
     ) -> Result<bool, Refusal> {
         let (map, id) = (self.host.node.map(), route.partition);
         let heard = Vec::from_iter(seats.iter().map(|&it| route.disks[it].disk));
@@ -304,8 +305,7 @@ impl HandOver<'_> {
             && ours.object.is_some()
             && !is_below(ours.version, route.floor);
         let can_tell = route.is_read_quorum(|_| true) || map.have_every_write(id, &heard);
-        let is_wanted =
-            route.doubt.is_some() || map.is_bound_for_doubt(id) || map.awaits_roll_call(id);
+        let is_wanted = route.doubt.is_some() || map.is_bound_for_doubt(id);
         if !is_a_version || can_tell || is_wanted {
             return Ok(false);
         }
@@ -314,11 +314,31 @@ impl HandOver<'_> {
         if !others.iter().all(|it| heard.contains(it)) {
             return Err(Refusal::Unreachable);
         }
+        // In a roll call the members may lack it only because this disk has taken a seat of theirs. A
+        // claim from while the disk still took writes has not missed it.
+        if map.awaits_roll_call(id) {
+            ours.version = ours.version.reborn_in(self.last_write_of_name(key, ours).await?);
+        }
         let is_found = self.host.coordinator().is_passed_over(key, ours, Some(&others)).await?;
         if is_found {
             tracing::warn!(path = "passed-over", "{}", dispute_notice(&map, key));
         }
         Ok(is_found)
+    }
+
+    /// The last epoch in which `ours`, or any other entry that this disk has of its name, was born.
+    async fn last_write_of_name(&self, key: &Key, ours: Stat) -> Result<u64, Refusal> {
+        let (null, mut last) = (key::null_of(key), ours.version.born_in());
+        for range in [null.clone()..key::successor(&null), key::versions_of(&null)] {
+            let mut next = Some(range.start);
+            while let Some(start) = next {
+                let end = Some(range.end.clone());
+                let page = self.store.scan_readable(start, end, PAGE_ENTRIES).await?;
+                last = page.entries.iter().map(|it| it.1.version.born_in()).fold(last, u64::max);
+                next = page.next;
+            }
+        }
+        Ok(last)
     }
 
     /// Whether one of `seats` is a witness against a value. A claim has that born anew, so they could
