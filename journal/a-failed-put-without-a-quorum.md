@@ -35,7 +35,11 @@ This is what stays. The fear for acknowledged versions was mostly wrong. Two mem
 | Both are known to have lost it | The partition is bound for doubt, and the version is handed over as it is. |
 | One has lost it unnoticed | This is the run that looks like a failed put. It is disputed, so it is kept and gives an error. |
 
-The oracle's new excuse, `DisputedFailedPut`, takes a write that was never acknowledged, a later claim on its name on some drive, and a map with fewer than two voters after that. It does not cover the third row.
+The oracle's new excuse, `DisputedFailedPut`, takes a write that was never acknowledged, a later claim on its name on some drive, and a map after that with fewer than two voters, whose marks show nothing.
+
+It first left the third row out, in the guess that no run would reach it. `cluster` seed 412003820237714 of commit 426f344b did, with one disk lost, one rolled back, and one turned back unnoticed.
+So it also takes an acknowledged write that a harmed drive had flushed and then lacked. `an_acknowledged_put_that_looks_like_a_failed_one_is_disputed_and_can_be_kept` stages that.
+This is a cost of the fix: that version used to be served, and now gives errors until an operator keeps it.
 
 ## In a roll call
 

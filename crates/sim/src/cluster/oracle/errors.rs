@@ -210,9 +210,11 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     let has_cause = world.registry.revisions().iter().any(is_cause)
         || (live.is_none() && has_floor_fallen_from_above(world, key, disputed));
     let has_failed = live.is_none() && acknowledged.is_none_or(|it| it.version < disputed);
+    let seems_failed =
+        || has_failed || live.is_some_and(|it| has_a_drive_lost(world, key, it.version));
     let excuse = match has_cause {
         true => Some(excuse),
-        false if has_failed && was_passed_over_unprovably(world, key, disputed) => {
+        false if seems_failed() && was_passed_over_unprovably(world, key, disputed) => {
             Some(Excuse::DisputedFailedPut)
         }
         false => (may_have_been_given_up(world, key, disputed)
@@ -222,12 +224,24 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     excuse.map(Excuse::invoke).is_some()
 }
 
+/// Whether a harmed drive has flushed `version` of `key`, and has later been without it.
+fn has_a_drive_lost(world: &World, key: &Key, version: Version) -> bool {
+    Copies::of(world, key).with_twins(key).0.iter().any(|it| {
+        let mut since = it.until(executor::now()).iter().skip_while(|it| !it.shows(version));
+        it.drive.is_harmed() && since.any(|it| !it.shows(version))
+    })
+}
+
 /// Whether a claim on another version of its name came after `version` of `register`, and fewer than two
-/// members had a vote at some time after that claim.
+/// members had a vote at some time after that claim, none of them known to have every write.
 fn was_passed_over_unprovably(world: &World, register: &Key, version: Version) -> bool {
     let lacks_voters = |map: &Map| {
-        let members = key::partition(map, register).and_then(|id| map.members(id));
-        members.is_some_and(|it| it.disks.iter().filter(|it| it.votes).count() < 2)
+        let Some(id) = key::partition(map, register) else { return false };
+        map.members(id).is_some_and(|members| {
+            let voters = members.disks.iter().filter(|it| it.votes);
+            let voters = Vec::from_iter(voters.map(|it| it.disk));
+            voters.len() < 2 && !map.have_every_write(id, &voters)
+        })
     };
     let revisions = world.registry.revisions();
     let last = revisions.iter().filter(|it| lacks_voters(&it.map)).map(|it| it.map.epoch().0).max();

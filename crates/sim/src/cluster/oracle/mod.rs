@@ -63,7 +63,7 @@ pub enum Excuse {
     DisputedAcrossHistories,
     /// A value is disputed that was born before an accepted doubt, and was below a later floor.
     DisputedAfterAcceptance,
-    /// A put is disputed that was never acknowledged, and that came before a claim on its name.
+    /// A put is disputed that came before a claim on its name, and has failed or been lost by a drive.
     DisputedFailedPut,
 }
 

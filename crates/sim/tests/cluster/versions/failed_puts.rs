@@ -137,6 +137,50 @@ fn the_cluster_heals_though_nobody_deletes_that_disputed_put() {
     });
 }
 
+/// B has missed it, and C loses it unnoticed. So the disks are as if it had reached only A.
+#[test]
+fn an_acknowledged_put_that_looks_like_a_failed_one_is_disputed_and_can_be_kept() {
+    for is_kept in [false, true] {
+        let adjust = |layout: &mut Layout| {
+            with_versions(layout);
+            on_physical_machines(layout);
+        };
+        holds_with(adjust, async move |stage| {
+            stage.set_mode(Versioning::Enabled).await;
+            stage.until_whole().await?;
+            stage.let_reports_pass().await;
+            let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+            let unreported = stage.hold_reports();
+            let without = stage.back_up(C);
+            let Kept { id, value } = stage.add_without(B).await;
+            stage.restore(C, without);
+            stage.machine(C).start();
+            drop(unreported);
+            until("C has opened", || !stage.disk(C).unsynced.is_empty()).await?;
+            assert!(stage.disk(C).rolled_back.is_empty(), "its loss was noticed");
+            stage.set_mode(Versioning::Suspended).await;
+            stage.client(WRITER).delete(KEY).await.expect("two members vote");
+            let with = stage.snapshot(A);
+            stage.client(WRITER).put("another", 100).await.expect("two members vote");
+            stage.let_reports_pass().await;
+            stage.bring_back(A, with);
+            sleep(ms(3000)).await;
+            no_rounds.into_iter().for_each(|it| it.release());
+            stage.until_whole().await?;
+            assert_eq!(stage.by_id(id).await, Err(Error::PossiblyStale));
+            if is_kept {
+                let register = key::register(&stage.store_key(KEY), id);
+                let reader = stage.machine(READER);
+                let keep = reader
+                    .perform(async move |host| host.coordinator().keep_disputed(&register).await);
+                assert_eq!(keep.await, Some(Ok(true)));
+                assert_eq!(stage.by_id(id).await, Ok(Some(value)));
+            }
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn a_restored_member_disputes_its_failed_put_if_the_only_voter_is_behind() {
     needs(Rule::VetHandOversByName, async |stage| {
