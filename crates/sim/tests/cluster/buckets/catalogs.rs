@@ -743,35 +743,69 @@ fn they_keep_that_put_while_two_of_them_are_away() {
 /// C was only cut off, so it has not gone back.
 #[test]
 fn the_third_keeps_that_put_if_the_other_two_lose_their_copies() {
-    for are_wiped in [false, true] {
-        holds(async move |stage| {
-            let images = [A, B].map(|node| (node, stage.snapshot(node)));
-            let (bucket, value) = put_unaware_of_a_removal(&stage, &[A, B]).await;
-            for (node, image) in images {
-                stage.bring_back(node, if are_wiped { Default::default() } else { image });
-            }
-            expect_revival(&stage, bucket, value).await?;
-            stage.raise_the_floor().await?;
-            expect_salvaged(&stage, bucket, value).await
-        });
-    }
+    holds(async |stage| {
+        let (bucket, value) = put_unaware_of_a_removal(&stage, &[A, B]).await;
+        stage.wipe_a_and_b();
+        expect_revival(&stage, bucket, value).await?;
+        stage.raise_the_floor().await?;
+        expect_salvaged(&stage, bucket, value).await
+    });
 }
 
-/// The map does not say when each seat was taken, so the new disks pass for members that never had the put.
-#[test]
-#[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_the_third_sweeps_that_put_away_if_the_other_two_are_replaced_in_turn() {
-    holds(async |stage| {
+/// Once they have caught up, A and B pass for members that never had the put.
+fn lose_two_copies_in_turn(are_wiped: bool) {
+    holds(async move |stage| {
+        let images = [A, B].map(|node| (node, stage.snapshot(node)));
         let (bucket, value) = put_unaware_of_a_removal(&stage, &[A]).await;
         let unanswered = [(B, C), (C, B)].map(|(from, to)| stage.hold(from, [to], "LookUpAfter"));
-        for node in [A, B] {
-            stage.wipe(node);
+        for (node, image) in images {
+            stage.bring_back(node, if are_wiped { Default::default() } else { image });
             sleep(ms(1000)).await;
             stage.until_whole().await?;
         }
         drop(unanswered);
         sleep(stage.layout.config.quorum_timeout).await;
         expect_revival(&stage, bucket, value).await
+    });
+}
+
+/// The map does not say when each seat was taken.
+#[test]
+#[should_panic(expected = "all say: the bucket is gone")]
+fn known_issue_the_third_sweeps_that_put_away_if_the_other_two_are_replaced_in_turn() {
+    lose_two_copies_in_turn(true);
+}
+
+/// Nor does it say whether a roll-back came after the removal.
+#[test]
+#[should_panic(expected = "all say: the bucket is gone")]
+fn known_issue_the_third_sweeps_that_put_away_if_the_other_two_are_restored() {
+    lose_two_copies_in_turn(false);
+}
+
+#[test]
+fn restores_that_have_healed_do_not_let_a_missed_delete_undo_a_removal() {
+    holds(async |stage| {
+        let bucket = create(&stage).await;
+        put_into(&stage, &bucket).await;
+        for node in [A, B] {
+            stage.let_reports_pass().await;
+            let image = stage.snapshot(node);
+            stage.put().await?;
+            stage.let_reports_pass().await;
+            stage.bring_back(node, image);
+            until("it is found old", || stage.disk(node).rolled_back_at > Epoch(0)).await?;
+            stage.until_whole().await?;
+        }
+        stage.machine(C).stop().await;
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        until_nothing(async || client.delete(KEY).await.err().map(|it| it.to_string())).await?;
+        client.remove_bucket().await.expect("it is empty");
+        stage.machine(C).start();
+        stage.until_whole().await?;
+        sleep(stage.layout.config.sweep_every * 2).await;
+        assert!(stage.map().bucket(bucket.id).is_none(), "its removal was undone");
+        Ok(())
     });
 }
 
