@@ -4,7 +4,7 @@ use cairn_cluster::Operation;
 use cairn_disk::{Faults, Image};
 use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Layout, ms, until_nothing};
+use cairn_sim::cluster::{Crash, Layout, ms, until, until_nothing};
 
 use crate::hand_over::handing_over::rot_bytes;
 use crate::losses::remains::rot_a_leaf_at_a;
@@ -163,6 +163,33 @@ fn a_disk_that_does_not_open_is_not_formatted_while_its_members_have_damage() {
         stage.machine(A).offer_drives();
         sleep(ms(3000)).await;
         assert_eq!(stage.disk(A).id, kept, "the last good copy is erased");
+
+        flip_superblocks(&stage).await;
+        until_nothing(async || {
+            let found = stage.client(READER).get(KEY).await;
+            (found != value).then(|| format!("{found:?}"))
+        })
+        .await
+    });
+}
+
+/// The map then no longer says which partitions A had.
+#[test]
+fn nor_is_it_formatted_once_a_spare_disk_has_taken_its_partitions() {
+    let adjust = |it: &mut Layout| (it.formats_unasked, it.config.cache_bytes) = (false, 0);
+    holds_with(adjust, async |stage| {
+        stage.add_newcomer().await?;
+        sleep(ms(1500)).await;
+        let (kept, value) = (stage.disk(A).id, stage.client(READER).get(KEY).await);
+        stage.machine(A).stop().await;
+        rot_bytes(&stage, &[B, C], &[50]).await;
+        stage.probe().await;
+        flip_superblocks(&stage).await;
+        until("A's disk is forgotten", || stage.map().disk(kept).is_none()).await?;
+        sleep(ms(5000)).await;
+        stage.machine(A).offer_drives();
+        sleep(ms(3000)).await;
+        assert!(stage.map().disks_of(A).next().is_none(), "the last good copy is erased");
 
         flip_superblocks(&stage).await;
         until_nothing(async || {
