@@ -1,6 +1,6 @@
 //! Drives that read as zeros for a while, though their bytes are intact.
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Format, Operation};
 use cairn_map::NodeId;
 use cairn_sim::cluster::{Layout, until};
 
@@ -36,6 +36,31 @@ fn a_spell_of_zeros_has_no_disk_taken_for_lost_or_formatted() {
             Ok(())
         });
     }
+}
+
+/// `add NODE` does this to each drive that does not serve.
+#[test]
+fn leave_to_format_blank_drives_does_not_erase_one_in_a_spell_of_zeros() {
+    let adjust = |layout: &mut Layout| {
+        (layout.config.cache_bytes, layout.store.index_cache_bytes) = (0, 0);
+        layout.formats_unasked = false;
+    };
+    holds_with(adjust, async |stage| {
+        stage.client(WRITER).put(KEY, 3000).await.expect("all is well");
+        let (machine, disk) = (stage.machine(A), stage.disk(A).id);
+        stage.restart(A);
+        stage.until_whole().await?;
+        set_zeros(&stage, &[A, B, C], true);
+        stage.probe().await;
+        let state = || machine.host().expect("it runs").disks()[0].1.to_string();
+        until("A has noticed", || state().contains("begun to read as zeros")).await?;
+        let released = machine.perform(async |host| host.release_disk("0", ms(3000)).await).await;
+        assert_eq!(released, Some(Some(true)));
+        machine.admit_drive(0, Format::Blank).await;
+        set_zeros(&stage, &[A, B, C], false);
+        assert_eq!(stage.disk(A).id, disk, "it was formatted");
+        stage.until_whole().await
+    });
 }
 
 /// A node that starts in the spell cannot tell its drive from a new one.
