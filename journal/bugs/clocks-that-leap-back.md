@@ -32,4 +32,4 @@ No call. A put takes one short lock on its node and one on each replica; that wa
 ## What is left
 
 - The node's own clock goes back with the others. That looks like clocks being put right. Such a node refuses the signed headers of a client whose clock is right. `known_issue_all_clocks_leap_back_and_*`
-- Most clocks stay behind for over a day, or go back in steps of under 15 minutes, or the node restarts after it has saved a count from the leap. These have no test of their own.
+- Most clocks stay behind for over a day, or go back in steps of under 15 minutes. These have no test of their own.

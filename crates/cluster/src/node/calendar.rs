@@ -8,7 +8,7 @@
 //! unless other nodes have counted through it.
 //!
 //! The count follows clocks that go back. But a date from those would soon seem old, so for a day a node
-//! also remembers the time that they have left, and [dates](Node::date_by) by that.
+//! also remembers the time that they have left, and [dates](Node::date_by) by that. It is saved with the count.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -71,6 +71,7 @@ pub struct TimeCount {
     /// Clocks that show a later time than this have leapt.
     limit_ms: u64,
     leap: Option<Leap>,
+    anchor: Option<Anchor>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,9 +82,22 @@ struct Leap {
     lasted: Duration,
 }
 
+/// A time that was once trusted. It does not follow clocks that leap back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Anchor {
+    /// Counted on to the present, from when the clocks last bore it out.
+    time_ms: u64,
+    lapses_in: Duration,
+}
+
 impl TimeCount {
     fn up_to(limit_ms: u64) -> Self {
-        Self { trusted_ms: limit_ms.saturating_sub(MAX_LEAD_MS), limit_ms, leap: None }
+        let trusted_ms = limit_ms.saturating_sub(MAX_LEAD_MS);
+        Self { trusted_ms, limit_ms, leap: None, anchor: None }
+    }
+
+    fn believe_up_to(&mut self, limit_ms: u64) {
+        *self = Self { anchor: self.anchor, ..Self::up_to(limit_ms) };
     }
 
     fn after(self, elapsed: Duration) -> Self {
@@ -95,13 +109,17 @@ impl TimeCount {
             leap: self
                 .leap
                 .map(|it| Leap { time_ms: later(it.time_ms), lasted: it.lasted + elapsed }),
+            anchor: self
+                .anchor
+                .filter(|it| elapsed < it.lapses_in)
+                .map(|it| Anchor { time_ms: later(it.time_ms), lapses_in: it.lapses_in - elapsed }),
         }
     }
 
     /// Takes in a reading of the clocks. A leap is believed once it has lasted for `wait`.
     fn observe(&mut self, ClusterTime { earliest_ms, latest_ms }: ClusterTime, wait: Duration) {
         if let Some(leap) = self.leap.filter(|it| it.lasted >= wait) {
-            *self = Self::up_to(leap.time_ms.saturating_add(MAX_LEAD_MS));
+            self.believe_up_to(leap.time_ms.saturating_add(MAX_LEAD_MS));
         }
         // Clocks that are put back must not be free to leap again.
         self.limit_ms = self.limit_ms.min(latest_ms.saturating_add(MAX_LEAD_MS));
@@ -112,26 +130,16 @@ impl TimeCount {
                 self.leap.get_or_insert(Leap { time_ms: earliest_ms, lasted: Duration::ZERO });
             leap.time_ms = leap.time_ms.min(earliest_ms);
         }
-    }
-}
-
-/// A time that was once trusted, as of when the clocks last bore it out.
-#[derive(Debug, Clone, Copy)]
-struct Anchor {
-    time_ms: u64,
-    read_at: Instant,
-    lapses_at: Instant,
-}
-
-impl Anchor {
-    fn new(time_ms: u64, now: Instant, wait: Duration) -> Self {
-        Self { time_ms, read_at: now, lapses_at: now + wait }
+        if self.before_leap_back_ms(earliest_ms).is_none() {
+            // The count stays behind for a day after clocks have returned from a leap back.
+            let kept_ms = self.anchor.map_or(0, |it| it.time_ms).min(earliest_ms);
+            self.anchor = Some(Anchor { time_ms: kept_ms.max(self.trusted_ms), lapses_in: wait });
+        }
     }
 
-    /// What it makes the time `now`, unless it has lapsed.
-    fn time_ms(self, now: Instant) -> Option<u64> {
-        let time_ms = self.time_ms.saturating_add((now - self.read_at).as_millis() as u64);
-        (now < self.lapses_at).then_some(time_ms)
+    /// The time that a clock has left, if it has leapt back to show `shown_ms`.
+    fn before_leap_back_ms(self, shown_ms: u64) -> Option<u64> {
+        self.anchor.map(|it| it.time_ms).filter(|&it| shown_ms.saturating_add(MAX_LEAD_MS) < it)
     }
 }
 
@@ -139,7 +147,6 @@ impl Anchor {
 #[derive(Default)]
 pub(super) struct Calendar {
     count: Mutex<Option<(TimeCount, Instant)>>,
-    anchor: Mutex<Option<Anchor>>,
     /// The upper median that was last read, less what the steady clock showed then; or 0.
     latest_origin_ms: AtomicU64,
 }
@@ -182,11 +189,7 @@ impl Node {
     }
 
     fn before_leap_back_ms(&self, shown_ms: u64) -> Option<u64> {
-        self.anchored_ms().filter(|&it| shown_ms.saturating_add(MAX_LEAD_MS) < it)
-    }
-
-    fn anchored_ms(&self) -> Option<u64> {
-        self.calendar.anchor.lock().and_then(|it| it.time_ms(self.now()))
+        self.time_count()?.before_leap_back_ms(shown_ms)
     }
 
     /// The count as of now. A new node has none until it has read the clocks.
@@ -196,10 +199,7 @@ impl Node {
 
     /// Goes on from what an earlier process has saved.
     pub(crate) fn resume_time_count(&self, saved: Option<TimeCount>) {
-        let now = self.whole_ms();
-        *self.calendar.count.lock() = saved.map(|it| (it, now));
-        *self.calendar.anchor.lock() =
-            saved.map(|it| Anchor::new(it.trusted_ms, now, self.config.leap_wait));
+        *self.calendar.count.lock() = saved.map(|it| (it, self.whole_ms()));
     }
 
     /// The latest time that this node would believe.
@@ -225,18 +225,12 @@ impl Node {
         if let Some([Some(limit_ms), _]) = medians(&limits_ms)
             && limit_ms >= time.earliest_ms
         {
-            count = TimeCount::up_to(limit_ms);
+            count.believe_up_to(limit_ms);
         }
         let had_leapt = count.leap.is_some();
         count.observe(time, wait);
         if count.leap.is_some() && !had_leapt {
             tracing::warn!(path = "clocks-leapt", "{LEAP_WARNING}");
-        }
-        if self.before_leap_back_ms(time.earliest_ms).is_none() {
-            // The count stays behind for a day after clocks have returned from a leap back.
-            let kept_ms = self.anchored_ms().unwrap_or(0).min(time.earliest_ms);
-            *self.calendar.anchor.lock() =
-                Some(Anchor::new(kept_ms.max(count.trusted_ms), now, wait));
         }
         kept.insert((count, now)).0
     }
@@ -292,6 +286,19 @@ mod tests {
     fn small_steps_add_up_to_a_leap_and_slow_drift_does_not() {
         assert_eq!(lead_after(&Vec::from_iter((0..DAY).map(|it| (it * 10, 1)))), 10);
         assert_eq!(lead_after(&Vec::from_iter((0..=30).map(|it| (it * 10, DAY)))), 300);
+    }
+
+    #[test]
+    fn the_time_before_a_leap_back_is_remembered_for_a_day() {
+        let mut count = TimeCount::up_to(50 * YEAR * MINUTE_MS);
+        for minute in 0..2 * DAY {
+            let true_ms = (50 * YEAR + minute) * MINUTE_MS;
+            let shown_ms = true_ms - minute.min(1) * YEAR * MINUTE_MS;
+            count.observe(ClusterTime { earliest_ms: shown_ms, latest_ms: shown_ms }, Day::REAL.0);
+            let expected = (1..DAY).contains(&minute).then_some(true_ms);
+            assert_eq!(count.before_leap_back_ms(shown_ms), expected);
+            count = count.after(Duration::from_millis(MINUTE_MS));
+        }
     }
 
     #[test]

@@ -268,6 +268,48 @@ fn new_objects_and_uploads_stay_though_leaps_back_recur_for_over_a_day() {
     }
 }
 
+/// The other clocks leap back and return. The writer restarts with a count that has followed them.
+async fn restart_after_a_leap_back(stage: &Stage, have_returned: bool) {
+    sleep(ms(2000)).await;
+    set_all_clocks(stage, -2 * YEAR_MS);
+    stage.set_wall_error_ms(WRITER, 0);
+    sleep(ms(2000)).await;
+    if have_returned {
+        set_all_clocks(stage, 0);
+        sleep(ms(2000)).await;
+    }
+    stage.restart(WRITER);
+    sleep(ms(2000)).await;
+    set_all_clocks(stage, 0);
+}
+
+#[test]
+fn no_default_lock_is_given_though_the_node_restarts_between_two_leaps_back() {
+    for have_returned in [true, false] {
+        let scene = async move |stage: Stage| {
+            let client = stage.client(WRITER);
+            client.lock_bucket(Some(1)).await.expect("all is well");
+            restart_after_a_leap_back(&stage, have_returned).await;
+            let put = async || client.put("new", 200).await;
+            demand(while_behind(&stage, Some(WRITER), put).await, Err(Error::Unavailable))?;
+            demand(client.get("new").await, Ok(None))?;
+            is_locked_for_a_day(&stage).await
+        };
+        holds_with(with_long_days, enabled(scene));
+    }
+}
+
+#[test]
+fn a_new_object_stays_though_the_node_restarts_between_two_leaps_back() {
+    for have_returned in [false, true] {
+        let scene = async move |stage: Stage| {
+            restart_after_a_leap_back(&stage, have_returned).await;
+            an_object_stays(stage, Some(WRITER)).await
+        };
+        holds_with(with_long_days, enabled(scene));
+    }
+}
+
 #[test]
 #[should_panic(expected = "all say: an object is destroyed early")]
 fn known_issue_all_clocks_leap_back_and_expire_a_new_object() {
