@@ -1202,7 +1202,9 @@ fn a_failed_put_that_a_restored_member_has_too_is_not_shown_while_it_is_made_voi
 
 /// C answers alone, so the void goes on before B has handed over.
 #[test]
-#[should_panic(expected = "lost writes that it had flushed, and has yet to catch up")]
+#[should_panic(
+    expected = "all say: stuck since N.Ns: disk N lost writes that it had flushed, and has yet to catch up"
+)]
 fn known_issue_a_restored_member_with_the_only_good_copy_of_a_failed_put_never_catches_up() {
     holds_uncached(bring_back_a_failed_put_during_its_void);
 }

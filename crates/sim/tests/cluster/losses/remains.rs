@@ -352,10 +352,8 @@ fn members_that_have_crashed_do_not_wait_for_a_failed_drive_that_holds_no_disk_a
             [B, C].into_iter().for_each(|node| stage.restart(node));
             sleep(ms(5000)).await;
             assert_eq!(stage.client(READER).get(KEY).await, Ok(value));
-            if is_foreign {
-                stage.order(Operation::DeclareLost(vec![failing])).await?;
-            }
-            stage.add_newcomer().await
+            stage.add_newcomer().await?;
+            until("D has the seat", || !stage.holders(KEY).contains(&failing)).await
         });
     }
 }

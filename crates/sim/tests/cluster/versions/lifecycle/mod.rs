@@ -89,7 +89,7 @@ impl Stage {
 fn random_runs_expire_all_that_is_due_and_nothing_else() {
     let run =
         |run: Run| simulate_lifecycle(Run { has_versions: !run.seed.is_multiple_of(4), ..run });
-    let counters = Campaign::new(0, 80).run(run).expect_no_violation();
+    let counters = Campaign::new(0, 160).run(run).expect_no_violation();
     for path in [
         "expired_objects",
         "expired_versions",
