@@ -289,7 +289,10 @@ impl<'a, R: Rank> Search<'a, R> {
         depth: usize,
     ) -> Option<State<R>> {
         let step = &self.plan.steps[at];
-        if !self.is_in_turn(state, effect) || self.destroys_what_is_needed(state, at, effect) {
+        if !self.is_in_turn(state, effect)
+            || self.destroys_what_is_needed(state, at, effect)
+            || self.adds_what_must_be_missing(state, at, effect)
+        {
             return None;
         }
         let mut next = state.clone();
@@ -347,6 +350,15 @@ impl<'a, R: Rank> Search<'a, R> {
             is_spoiled && at != own && state.due.binary_search(&at).is_ok()
         };
         !may_return && self.witnesses.get(&version).is_some_and(|it| it.iter().any(needs_it))
+    }
+
+    /// Whether an answer is yet to find no null version, and nothing could delete this one by then.
+    fn adds_what_must_be_missing(&self, state: &State<R>, own: usize, effect: Effect<R>) -> bool {
+        let Effect::Add(Version { id: id @ Id::Null, .. }) = effect else { return false };
+        let misses = |it: &Step<R>| it.sight == Some(Sight::Missing(id));
+        let deletes = |it: &Step<R>| it.effects.contains(&Effect::Remove(id)) && !misses(it);
+        let miss = self.others(state, own).find(|it| it.is_done && misses(it));
+        miss.is_some_and(|by| !self.others(state, own).any(|it| it.start <= by.end && deletes(it)))
     }
 
     fn fits(&self, stack: &Stack<R>, sight: Option<Sight<R>>) -> bool {
