@@ -2,7 +2,7 @@
 
 use cairn_cluster::{Format, Operation};
 use cairn_map::NodeId;
-use cairn_sim::cluster::{Layout, until};
+use cairn_sim::cluster::{Layout, ms, until};
 
 use crate::stage::*;
 
