@@ -289,3 +289,38 @@ fn a_disk_rejoins_after_an_add_has_failed_on_another_path() {
         says(status, &disk.with_file_name("not-mounted/disk"), "cairn.toml is wrong")
     });
 }
+
+/// Four nodes of one disk each, of which the first and the last share a zone, and so no partition.
+fn restart_with_blank_drives(blank: &[usize]) {
+    let mut cluster =
+        Cluster::dev(&["--nodes", "4", "--disks", "1", "--set", "cluster.rebuild_after=1h"]);
+    cluster.s3(1, "photos").create_bucket().unwrap();
+    cluster.s3(1, "photos").put("key", b"value").unwrap();
+    cluster.manifest.nodes.iter().for_each(|it| wait_until_in_service(&cluster, &it.disks[0]));
+    cluster.admin(&["wait"]).unwrap();
+    (0..4).for_each(|node| cluster.end(node, Signal::TERM));
+    for &node in blank {
+        let config = fs::read_to_string(cluster.config_path(node)).unwrap();
+        let config = config.replace("format_unasked = true", "format_unasked = false");
+        fs::write(cluster.config_path(node), config).unwrap();
+        let disk = &cluster.manifest.nodes[node].disks[0];
+        let size_bytes = fs::metadata(disk).unwrap().len();
+        fs::File::create(disk).unwrap().set_len(size_bytes).unwrap();
+    }
+    (0..4).for_each(|node| cluster.spawn(node, &[]));
+    (0..4).for_each(|node| cluster.wait_until_started(node));
+    eventually("two healthy members to serve", || {
+        cluster.s3(1, "photos").get("key").map_err(|error| format!("{error:?}"))
+    });
+}
+
+#[test]
+fn a_restart_with_a_blank_drive_in_one_node_of_four_serves() {
+    restart_with_blank_drives(&[3]);
+}
+
+#[test]
+#[should_panic(expected = "two healthy members to serve")]
+fn known_issue_a_restart_with_blank_drives_in_half_of_the_nodes_serves_nothing() {
+    restart_with_blank_drives(&[0, 3]);
+}
