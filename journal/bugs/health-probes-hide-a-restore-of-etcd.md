@@ -1,6 +1,6 @@
 # Health probes hide the restore of a young snapshot of etcd
 
-Kind: wrong answer. Status: partly fixed. Found by: the review of commit fa590a3d.
+Kind: wrong answer. Status: open. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
@@ -10,10 +10,15 @@ A snapshot from ten seconds after setup was restored, and `/health` was asked 10
 
 A restore showed only in that the Raft index had lost its lead over the revision. A probe takes an entry of the log and makes no revision, so each one wins a step of that lead back.
 
-## Fix
+## A fix that failed
 
-The run's key also has Raft's term, which a restore sets back and no probe raises. A lower term shows a restore. So does the same term, if every member has restarted since, as a leader that restarts must be elected again.
-The term is read before the processes are, and compared with one that is read after them. Otherwise a restart between the two readings would pass for a restore. The new fields come last, where 0.2.0 ignores them.
+Commit ba196c19 also noted Raft's term, which a restore sets back and no probe raises. A lower term was taken for a restore. So was the same term, if every member had restarted since.
+
+A tester of backups showed that this takes a healthy etcd for a restored one. One member of three was paused, the others and the nodes were killed and returned, and the paused one caught up by a snapshot of Raft's.
+In 5 of 12 runs no disk then opened, and `trust-registry` was refused; before that commit, in 0 of 8. In etcd 3.4.23 the term in a read's header is that of the last entry that the member applied, and a snapshot does not set it: the members gave 2, 5 and 5.
+The wrong guess was that a linearizable read gives the present term.
+
+The commit is undone. It gave a total outage after ordinary faults, while the old bug takes a restore and an operator's false word.
 
 These were weighed, by reading, and not built: the ids of the cluster and its members, which a restore with the same flags repeats; padding the log with empty entries, which only takes more probes to undo;
 and etcd's count of probes, which each restart resets.
@@ -24,13 +29,13 @@ Nothing else reads the Raft index. The embedded registry has no snapshots.
 
 ## Test
 
-`health_probes_do_not_hide_the_restore_of_a_young_snapshot` (`cairn/tests/registry/etcd_faults.rs`), and `the_same_term_shows_a_restore_only_if_its_leader_has_surely_restarted`.
+`known_issue_health_probes_hide_the_restore_of_a_young_snapshot` (`cairn/tests/registry/etcd_faults.rs`).
 
 ## Cost
 
-One more read of etcd when a run begins, and one write after each election.
+None.
 
 ## What is left
 
-Both signs can be worn away together: by more elections than the old etcd had, and about as many probes as it had revisions, all before a node looks. No sign was found that never fades.
-The test is `known_issue_probes_and_elections_together_hide_the_restore_of_a_young_snapshot`.
+All of it. It takes about as many probes as the old etcd had revisions, before a node looks.
+The fix to try is the same check with the term from `Maintenance/Status`. That is one member's own view, so it must first be tried on lagging and cut-off members of each supported etcd.

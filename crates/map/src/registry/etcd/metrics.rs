@@ -60,12 +60,6 @@ impl Process {
         self.member.contains(&format!("server_id=\"{member:x}\""))
     }
 
-    /// Whether it is surely a later life of the same member, and no clock has merely been stepped.
-    pub fn has_replaced(&self, earlier: &Self) -> bool {
-        let has_another_mark = self.mark.zip(earlier.mark).is_some_and(|(new, old)| new != old);
-        self.member == earlier.member && has_another_mark && !self.is(earlier)
-    }
-
     pub fn is(&self, other: &Self) -> bool {
         let has_its_mark = self.mark.is_some() && self.mark == other.mark;
         let allowed_ms = if has_its_mark { MAX_CLOCK_STEP_MS } else { 0 };

@@ -15,7 +15,6 @@ use super::Etcd;
 use super::layout::{decode, encode};
 use super::messages::{Compare, KeyValue, Operation, Range};
 use super::metrics::{Failure, Look, Process};
-use super::raft_index::Term;
 use crate::registry::{Error, Registry, Run, RunId};
 
 pub(super) const HIDDEN: &str = "too few of etcd's members show their start times, so each node that \
@@ -39,7 +38,6 @@ struct Record {
     shows_restore: bool,
     /// What the [lead](super::raft_index) of the Raft index was at least, when it was last noted.
     raft_lead: Option<i64>,
-    term: Term,
 }
 
 /// What the members have said of themselves.
@@ -78,9 +76,9 @@ impl Census {
 }
 
 impl Record {
-    /// An earlier release wrote none of the last three fields. A zero is the default of each.
+    /// An earlier release wrote none of the last two fields. A zero is the default of each.
     fn decode(pair: &KeyValue) -> Result<Self, Error> {
-        decode(&KeyValue { value: [&pair.value[..], &[0; 4]].concat().into(), ..pair.clone() })
+        decode(&KeyValue { value: [&pair.value[..], &[0, 0]].concat().into(), ..pair.clone() })
     }
 
     fn run(&self) -> Run {
@@ -99,18 +97,8 @@ impl Record {
         census.seen.iter().filter(|it| self.has(it)).count() > census.members.max(self.members) / 2
     }
 
-    fn have_all_restarted(&self, census: &Census) -> bool {
-        let is_new = |seen: &&Process| self.processes.iter().any(|it| seen.has_replaced(it));
-        census.seen.iter().filter(is_new).count() == census.members
-    }
-
-    /// `term` was read before the census, so its leader had started by then.
-    fn note(&mut self, Census { seen, members, .. }: &Census, term: u64) {
+    fn note(&mut self, Census { seen, members, .. }: &Census) {
         self.members = *members;
-        if term > self.term.number {
-            self.term = Term { number: term, has_every_process: false };
-        }
-        self.term.has_every_process |= seen.len() == *members;
         for process in seen {
             match self.processes.iter_mut().find(|it| it.member == process.member) {
                 Some(known) => *known = process.clone(),
@@ -132,7 +120,7 @@ impl Etcd {
     pub(super) async fn checked_run(&self) -> Result<Run, Error> {
         loop {
             // First, so that the processes are known to have lasted through this reading.
-            let (recorded, unchanged, term) = self.record().await?;
+            let (recorded, unchanged) = self.record().await?;
             let census = self.census(&recorded).await?;
             if let Some(why) = census.why_unknown(&recorded) {
                 return Err(Error::Unavailable(why));
@@ -145,12 +133,7 @@ impl Etcd {
             let mut record = if goes_on { recorded.clone() } else { self.successor(&recorded) };
             // Otherwise a restored member would be put on record under the run before.
             if can_tell || !goes_on {
-                record.note(&census, term);
-            }
-            if !goes_on {
-                let (now, restarted) =
-                    (self.raft_term().await?, recorded.have_all_restarted(&census));
-                record.shows_restore |= recorded.term.is_undone(now, restarted);
+                record.note(&census);
             }
             if !goes_on || record.raft_lead.is_none() {
                 self.note_raft_lead(&mut record).await?;
@@ -185,7 +168,7 @@ impl Etcd {
 
     pub(super) async fn vouch_for(&self, id: RunId) -> Result<(), Error> {
         loop {
-            let (record, unchanged, _) = self.record().await?;
+            let (record, unchanged) = self.record().await?;
             if record.id != id {
                 return Err(Error::Conflict);
             }
@@ -199,9 +182,9 @@ impl Etcd {
 
     /// What goes with the founding of a log.
     pub(super) async fn begin_vouched_run(&self) -> Result<Operation, Error> {
-        let (recorded, _, term) = self.record().await?;
+        let recorded = self.record().await?.0;
         let mut record = self.successor(&recorded);
-        record.note(&self.census(&recorded).await?, term);
+        record.note(&self.census(&recorded).await?);
         self.note_raft_lead(&mut record).await?;
         Ok(self.put(&record.vouched()))
     }
@@ -258,18 +241,17 @@ impl Etcd {
             id,
             is_vouched: false,
             forerunners: forerunners.take(kept).collect(),
-            term: Term::default(),
             ..earlier.clone()
         }
     }
 
-    /// The record, the condition that it is still so, and Raft's term. An earlier release of Cairn left none.
-    async fn record(&self) -> Result<(Record, Compare, u64), Error> {
+    /// The record, and the condition that it is still so. An earlier release of Cairn left none.
+    async fn record(&self) -> Result<(Record, Compare), Error> {
         let key = self.layout.run();
-        let mut reply = self.client.range(Range { key: key.clone(), ..Range::default() }).await?;
-        let pair = reply.pairs.pop();
+        let pair =
+            self.client.range(Range { key: key.clone(), ..Range::default() }).await?.pairs.pop();
         let record = pair.as_ref().map(Record::decode).transpose()?.unwrap_or_default();
-        Ok((record, Compare::is(key, pair.map(|it| it.value)), reply.header.raft_term))
+        Ok((record, Compare::is(key, pair.map(|it| it.value))))
     }
 
     fn put(&self, record: &Record) -> Operation {
