@@ -36,6 +36,7 @@ impl Map {
             // A replica that has not heard of it must not be counted in a quorum.
             self.fenced_at = self.epoch;
             self.note_all_upload_rules();
+            self.date_all_withdrawals();
         }
         Ok(())
     }
@@ -44,6 +45,7 @@ impl Map {
     pub(crate) fn recall_level(&mut self, level: Level) {
         if level > self.level() {
             (self.level, self.fenced_at) = (LevelState::active(level), self.epoch);
+            self.date_all_withdrawals();
         }
     }
 }

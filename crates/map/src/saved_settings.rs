@@ -4,7 +4,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccessKey, AfterRestore, BucketId, CatalogEntry, Change, ClusterId, Grant, Map, Privilege,
+    AccessKey, AfterRestore, BucketId, BucketLock, CatalogEntry, Change, ClusterId, Grant, Map,
+    Privilege, Setting, Versioning,
 };
 
 /// Access keys with their secrets, rights, and the settings that a restore turns off.
@@ -26,6 +27,17 @@ pub struct SavedSetting {
     value: Value,
     /// How often it had been withdrawn before.
     withdrawals: u64,
+    /// Only for lifecycle rules.
+    safeguards: Option<Safeguards>,
+}
+
+/// The settings that decide what a bucket's lifecycle rules destroy. They come back from the images,
+/// which may be older than the file.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Safeguards {
+    versioning: Versioning,
+    lock: Option<BucketLock>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -35,7 +47,7 @@ enum Value {
     Key(AccessKey),
     Revoked(String),
     Grant(String, Grant),
-    Setting(BucketId, crate::Setting),
+    Setting(BucketId, Setting),
     Withdrawn(Privilege),
 }
 
@@ -49,6 +61,13 @@ pub enum NotRestored {
     NoKey,
     #[error("its bucket was removed, or is in none of the images")]
     NoBucket,
+    #[error("it may have been changed since the restore; set it yourself if it is wrong")]
+    MayHaveChanged,
+    #[error(
+        "its bucket's versioning or object lock is not as when it was saved, so it could destroy \
+         what it then kept; set those as the file has them, and run this again"
+    )]
+    OtherSafeguards,
 }
 
 impl Value {
@@ -96,12 +115,13 @@ impl Map {
         let save = |value| SavedSetting {
             name: self.name_of(&value),
             withdrawals: self.withdrawals_of(&value),
+            safeguards: self.safeguards_of(&value),
             value,
         };
         SavedSettings { cluster: self.cluster(), items: values.map(save).collect() }
     }
 
-    /// The changes, in order, that bring `saved` back. They undo nothing that this map knows to be later.
+    /// The changes, in order, that bring `saved` back. They undo nothing that may be later.
     pub fn changes_to_restore(&self, saved: &SavedSetting) -> Result<Vec<Change>, NotRestored> {
         let (value, times) = (&saved.value, saved.withdrawals);
         let known = self.withdrawals_of(value);
@@ -124,20 +144,53 @@ impl Map {
             Value::Setting(bucket, setting) => Some(Change::Configure { bucket, setting }),
         };
         let Some(privilege) = value.privilege() else { return Ok(Vec::from_iter(change)) };
-        if change.is_some() {
-            let is_gone = |id| self.bucket(id).is_none_or(|it| it.in_doubt);
-            match self.value_of(&privilege) {
-                Some(held) if held == *value && known >= times => return Ok(Vec::new()),
-                _ if privilege.bucket().is_some_and(is_gone) => return Err(NotRestored::NoBucket),
-                Some(_) if known >= times => return Err(NotRestored::Changed),
-                _ if known > times => return Err(NotRestored::Changed),
-                _ => {}
+        let is_gone = |id| self.bucket(id).is_none_or(|it| it.in_doubt);
+        match self.value_of(&privilege) {
+            held if change.is_none() && (held.is_none() || known >= times) => {}
+            Some(held) if held == *value => return Ok(Vec::new()),
+            _ if privilege.bucket().is_some_and(is_gone) => return Err(NotRestored::NoBucket),
+            Some(_) if known >= times => return Err(NotRestored::Changed),
+            None if known > times => return Err(NotRestored::Changed),
+            // Nothing says when it was turned on.
+            Some(_) => return Err(NotRestored::MayHaveChanged),
+            None if !self.is_from_before_the_restore(known) => {
+                return Err(NotRestored::MayHaveChanged);
             }
+            None if saved.safeguards != self.safeguards_of(value) => {
+                return Err(NotRestored::OtherSafeguards);
+            }
+            None => {}
         }
         // The count comes back too, or the next withdrawal would not be seen to be later than the backup.
         let count = CatalogEntry::Withdrawn { privilege, times };
         let recall = (known < times && self.lacks(&count)).then_some(Change::Recall(count));
         Ok(recall.into_iter().chain(change).collect())
+    }
+
+    /// Whether that is sure of all the withdrawals in a `count`.
+    fn is_from_before_the_restore(&self, count: u64) -> bool {
+        count == 0 || (self.dates_withdrawals() && count < self.rebuilt_at.0)
+    }
+
+    /// What was turned off at a lower feature level may have been so since the last rebuild.
+    pub(crate) fn date_all_withdrawals(&mut self) {
+        let is_saved = |it: &Privilege| match self.setting_under(it) {
+            Some((_, setting)) => setting.after_restore() == AfterRestore::Off,
+            None => matches!(
+                it,
+                Privilege::Bucket(..) | Privilege::AllBuckets(_) | Privilege::Creation(_)
+            ),
+        };
+        let off = self.withdrawals.keys().filter(|it| is_saved(it) && self.value_of(it).is_none());
+        if self.dates_withdrawals() {
+            Vec::from_iter(off.cloned()).into_iter().for_each(|it| self.date_withdrawal(it));
+        }
+    }
+
+    fn safeguards_of(&self, value: &Value) -> Option<Safeguards> {
+        let Value::Setting(bucket, Setting::Lifecycle(_)) = value else { return None };
+        let settings = &self.bucket(*bucket)?.settings;
+        Some(Safeguards { versioning: settings.versioning, lock: settings.lock })
     }
 
     /// `None` if it is off.
@@ -197,7 +250,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Epoch, Lifecycle, PrefixRight, Public, Right, Setting};
+    use crate::{Epoch, Level, Lifecycle, PrefixRight, Public, Right};
 
     fn founded() -> Map {
         let mut map = Map::new(ClusterId(1), (2, 3));
@@ -247,7 +300,55 @@ mod tests {
         (keys, bucket.grants, bucket.prefix_grants, bucket.settings)
     }
 
+    #[test]
+    fn a_rule_waits_for_the_versioning_and_the_lock_that_it_was_saved_with() {
+        let set = |setting| Change::Configure { bucket: founded().last_bucket, setting };
+        let safeguards =
+            [Setting::Versioning(Versioning::Enabled), Setting::Lock(Some(Default::default()))]
+                .map(set);
+        let rule = set(Setting::Lifecycle(Lifecycle(vec![Default::default()].into())));
+        let map = after(&after(&founded(), safeguards.to_vec()), vec![rule]);
+        let (saved, mut restored) =
+            (map.saved_settings(), founded().without_access().rebuilt(Epoch(0)));
+        for safeguard in safeguards {
+            assert_eq!(restore(&mut restored, &saved), 1);
+            assert_eq!(restored.lifecycle_revision(map.last_bucket), None);
+            restored.apply(&[safeguard]).unwrap();
+        }
+        assert_eq!(restore(&mut restored, &saved), 0);
+        assert_eq!(access(&restored), access(&map));
+    }
+
     proptest! {
+        #[test]
+        fn no_change_since_the_restore_is_undone_at_any_level(
+            [before_the_images, before_the_file, later] in [changes(), changes(), changes()],
+            level in prop::sample::select(&[Level(2), Level::THIRD][..]),
+            is_rebuilt in any::<bool>(),
+            raise in 0..3_usize,
+        ) {
+            let imaged = after(&Map { level: crate::level::LevelState::active(level), ..founded() }, before_the_images);
+            let saved = after(&imaged, before_the_file).saved_settings();
+            let restored = if is_rebuilt { imaged.without_access().rebuilt(Epoch(0)) } else { imaged };
+            let key = Change::ImportAccessKey(AccessKey::clone(founded().access_key("app").unwrap()));
+            let changed = after(&after(&restored, vec![key]), later.clone());
+            let raises = [
+                Change::RaiseLevel { level: Level::THIRD, last_node: changed.last_node },
+                Change::Recall(CatalogEntry::Level(Level::THIRD)),
+            ];
+            let mut map = after(&changed, Vec::from_iter(raises.get(raise).cloned()));
+            restore(&mut map, &saved);
+            for change in later {
+                let value = match change {
+                    Change::Configure { bucket, setting } => Value::Setting(bucket, setting),
+                    Change::Grant { id, grant } if map.access_key(&id).is_some() => Value::Grant(id, grant),
+                    _ => continue,
+                };
+                let privilege = value.privilege().unwrap();
+                prop_assert!(map.value_of(&privilege) == changed.value_of(&privilege), "{privilege:?}");
+            }
+        }
+
         #[test]
         fn all_comes_back_and_a_repeat_undoes_nothing_later(
             [before_the_images, before_the_file, later] in [changes(), changes(), changes()],

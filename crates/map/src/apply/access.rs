@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::{Applied, require};
 use crate::format::Format;
-use crate::{AccessKey, Bucket, BucketId, Grant, Map, Privilege, Refusal};
+use crate::{AccessKey, Bucket, BucketId, Epoch, Grant, Level, Map, Privilege, Refusal};
 
 impl Map {
     pub(super) fn grant(&mut self, id: &str, grant: Grant) -> Applied {
@@ -42,7 +42,7 @@ impl Map {
             if !matches!(privilege, Privilege::Creation(_)) {
                 self.fence_rights();
             }
-            self.count_withdrawal(privilege);
+            self.date_withdrawal(privilege);
         }
         Ok(())
     }
@@ -53,6 +53,20 @@ impl Map {
             *self.withdrawals.entry(privilege).or_default() += 1;
             (self.reshaped_at, self.catalog_changed_at) = (self.epoch, self.epoch);
         }
+    }
+
+    /// Counts one so that it shows as later than the last rebuild: the count leaps beyond that epoch, and
+    /// so beyond every count of the history that was lost.
+    pub(crate) fn date_withdrawal(&mut self, privilege: Privilege) {
+        if self.dates_withdrawals() {
+            let count = self.withdrawals.entry(privilege.clone()).or_default();
+            *count = self.rebuilt_at.0.max(*count);
+        }
+        self.count_withdrawal(privilege);
+    }
+
+    pub(crate) fn dates_withdrawals(&self) -> bool {
+        self.level() >= Level::THIRD && self.rebuilt_at > Epoch(0)
     }
 
     pub(super) fn forget_withdrawals(&mut self, bucket: BucketId) {

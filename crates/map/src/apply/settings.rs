@@ -76,7 +76,7 @@ impl Map {
         }
         match new.after_restore() {
             AfterRestore::Off if *new != off && (old == off || old == *new) => {}
-            AfterRestore::Off => self.count_withdrawal(privilege),
+            AfterRestore::Off => self.date_withdrawal(privilege),
             // The count leaps to the epoch, which is beyond those of a history that was lost. So a
             // disk that has a failed change from there does not undo this one.
             AfterRestore::Kept => {
