@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use cairn_store::Key;
 
 use super::{AdminArgs, AdminClient, confirm};
-use crate::admin::api::Status;
+use crate::admin::api::{DiskState, Status};
 use crate::admin::disputes::{Disputed, PATH, Page, Search, Verdict};
 
 #[derive(clap::Args)]
@@ -71,10 +71,22 @@ impl Selection {
         args.show(&done, format!("{lines}{verb}: {}.", done.len()))?;
         let failure =
             |(it, why): (_, &Option<String>)| Some(format!("\n  {}: {}", line(it), why.as_ref()?));
-        let failures = String::from_iter(outcomes.iter().filter_map(failure));
+        let failures =
+            String::from_iter(outcomes.iter().filter_map(failure)) + &absent_disks(status);
         ensure!(failures.is_empty(), "these may still be disputed:{failures}");
         Ok(())
     }
+}
+
+/// A line for each disk that has partitions, and could not be asked.
+fn absent_disks(status: &Status) -> String {
+    let disks = status.nodes.iter().flat_map(|node| node.disks.iter().map(|it| (&node.name, it)));
+    disks
+        .filter(|(_, it)| it.used_bytes.is_none() && it.partitions > 0 && it.state != DiskState::Lost)
+        .filter_map(|(node, it)| {
+            Some(format!("\n  objects on disk {} of {node}: it is away; try again when it is back or rebuilt", it.id?))
+        })
+        .collect()
 }
 
 fn line(Disputed { bucket, key, version_id }: &Disputed) -> String {

@@ -324,3 +324,25 @@ fn saved_settings_undo_no_revocation_and_fit_no_other_cluster() {
     assert!(cluster.admin(&["restore-settings", &file]).unwrap_err().contains(&id));
     assert!(!cluster.admin(&["keys"]).unwrap().contains(&id));
 }
+
+#[test]
+fn no_search_for_disputes_succeeds_while_a_disk_is_away() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up_with(&etcd, 3, &[]);
+    (0..3).for_each(|node| cluster.spawn(node, &["--format"]));
+    (0..3).for_each(|node| cluster.wait_until_ready(node));
+    cluster.wait_until_whole();
+    let commands = [&["disputes"][..], &["settle-disputes", "keep", "--yes"]];
+    cluster.end(2, Signal::TERM);
+    let words = format!("of {}: it is away", cluster.manifest.nodes[2].name);
+    for command in commands {
+        eventually("the disk to be named", || {
+            let said = cluster.admin(command).expect_err("a disk was passed over");
+            if said.contains(&words) { Ok(()) } else { Err(said) }
+        });
+    }
+    cluster.start(2);
+    for command in commands {
+        eventually("a whole search", || cluster.admin(command));
+    }
+}

@@ -10,6 +10,7 @@ use cairn_store::{Key, Version};
 use crate::coordinator::claim::{Claim, Proposer};
 use crate::coordinator::conditional::next_step;
 use crate::coordinator::quorum_read::{Finding, Goal};
+use crate::message::EntryFor;
 use crate::{Bypass, Coordinator, Error, key};
 
 impl Coordinator {
@@ -24,6 +25,7 @@ impl Coordinator {
         let mut proposer = Proposer::prepare_to_check(self, &null).await?;
         let finding = proposer.read(key::version_id(register)).await?;
         let Some(disputed) = self.dispute_in(&finding)? else { return Ok(false) };
+        Box::pin(self.require_room_for_claim(&null, EntryFor::Ending, async { Ok(0) })).await?;
         let mut claim = self.claim_to_rewrite(&finding, next_step(disputed)).await?;
         claim.write.iter_mut().for_each(|it| it.version.born = Default::default());
         proposer.propose(claim).await.map(|_| true)
@@ -39,6 +41,9 @@ impl Coordinator {
         }
         let write = self.removal(&finding, proposer.ballot, Bypass::default()).await?;
         let _turn = self.turn_to_delete(&null).await?;
+        let found = finding.holding.and_then(|it| it.object);
+        let freed_bytes = async { Ok(found.map_or(0, |it| it.size_bytes)) };
+        Box::pin(self.require_room_for_claim(&null, EntryFor::Ending, freed_bytes)).await?;
         proposer.propose(Claim { write, ..Claim::NOTHING }).await.map(|_| true)
     }
 
