@@ -13,6 +13,7 @@ Of each table below, only the chosen rows were built.
 
 Each item has the count of its withdrawals, as the catalog does. An item is left if the map has a higher count, so an old file or a second run undoes no later revocation.
 The count itself is restored too. Without that, a withdrawal after the restore could still have a lower count than the file.
+That was not enough: [the counts can be of two histories](bugs/restored-settings-undo-later-changes.md), and [a rule depends on settings that the file lacked](bugs/a-rule-is-restored-without-its-versioning.md).
 
 ## Uploads that a lost rule kept
 
@@ -34,4 +35,4 @@ They are an outage in `status` and no trouble, since `wait` would otherwise neve
 ## A wrong guess
 
 That a backup under deletes must give disputes. The first test expected 152 and found none. The copy of the map that a stopping node writes, which was meant for [growth](bugs/a-rebuild-after-growth-takes-an-old-map.md),
-also has the floors, and shows the earlier images to be old. They then catch up as any restored disk does. Disputes now take snapshots of running nodes, images of an earlier release, or a floor that rises just as the last node stops.
+also has the floors, and shows the earlier images to be old. They then catch up as any restored disk does. Disputes now take [more than three nodes](bugs/a-restored-backup-cannot-be-listed.md#what-is-left), snapshots of running nodes, images of an earlier release, or a floor that rises just as the last node stops.

@@ -1,6 +1,6 @@
 # A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy
 
-Kind: lasting errors. Status: partly fixed. Found by: the review of commit fa590a3d.
+Kind: lasting errors. Status: open. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Such disks [have no timeline](../disks-without-a-timeline.md), so they cannot sh
 
 ## Fix
 
-`status` and the runbooks now give that remedy for a backup too. No rule changed.
+None yet. `status` and the runbooks now give that remedy for a backup too, but no rule changed. A tester of backups judged that a workaround, as the first case still fails.
 
 ## Where else it was sought
 
@@ -20,6 +20,7 @@ Images from 0.2.0 on have timelines.
 
 ## Test
 
+`known_issue_a_backup_of_an_earlier_release_diverges` (a scene, whose disks have their timelines taken off) is expected to fail.
 The remedy's own is `diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored`, which passed before as well. The new steps were run once on real images of 0.1.0, and served all 50 objects that were checked.
 
 ## Cost
@@ -29,3 +30,5 @@ None.
 ## What is left
 
 It takes an operator's word. Admitting such disks unasked was weighed and not built: images of two histories look the same, and merging those can undo a later put.
+
+The fix to try is in `cluster/src/upkeep/disk/diverged.rs`: admit them unasked if the roll call is complete and all holders of each partition have equal entries. Keep the doubt, and record a branch. It needs a test that restores a real backup of 0.1.0.

@@ -1,6 +1,6 @@
 # A restored backup cannot be listed, and a disputed version under a lock cannot be settled
 
-Kind: lasting errors. Status: fixed. Found by: the review of commit fa590a3d.
+Kind: lasting errors. Status: partly fixed. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
@@ -26,3 +26,8 @@ Disputed uploads block no listing and can be aborted, so they are still only in 
 ## Cost
 
 One write of the map to each disk at a stop, for at most 3 s. The saved digests have a new format, so each disk reads its index once after the upgrade. Each write tests one more bit, which was not timed, and makes no further call.
+
+## What is left
+
+With five nodes, a tester of backups followed the guide under 600 deletes, and got 142 to 164 disputes in each of four runs. All had been deleted, and `settle-disputes delete` ended them.
+The cause is not proved. Probably the last image shows only the earlier images of its own partitions to be old, and with three nodes those are all. No fix has been tried, and there is no test.

@@ -728,23 +728,43 @@ pub async fn put_notes_back(stage: &Stage, node: NodeId, landmark: Landmark) {
 }
 
 /// The registry is lost during the upgrade, and every disk has a put from after its last note.
+async fn rebuild_from_disks_of_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
+    let landmark = stage.registry.backup().head().expect("it has a log").into();
+    pass_epochs(stage, 50);
+    stage.raise_the_floor().await?;
+    stage.put().await?;
+    let (last, quiet) = (value(stage).await, [A, B, C].map(|node| stage.isolate(node)));
+    sleep(ms(1000)).await;
+    for node in [A, B, C] {
+        put_notes_back(stage, node, landmark).await;
+        forget_timeline(stage, node).await;
+    }
+    drop(quiet);
+    stage.registry.restore(State::default());
+    start(stage, [A, B, C]);
+    stage.order(REBUILD).await?;
+    Ok(last)
+}
+
+/// The images of a backup that such a release took are just like those disks.
+#[test]
+#[should_panic(expected = "all say: disks of one history have diverged")]
+fn known_issue_a_backup_of_an_earlier_release_diverges() {
+    holds_uncached(async |stage| {
+        rebuild_from_disks_of_an_earlier_release(&stage).await?;
+        let is_judged = |node| serves(&stage, node) || diverged(&stage).contains(&node);
+        until("each disk is judged", || [A, B, C].into_iter().all(is_judged)).await?;
+        match diverged(&stage).is_empty() {
+            true => Ok(()),
+            false => Err(Violation("disks of one history have diverged".into())),
+        }
+    });
+}
+
 #[test]
 fn diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored() {
     holds_uncached(async |stage| {
-        let landmark = stage.registry.backup().head().expect("it has a log").into();
-        pass_epochs(&stage, 50);
-        stage.raise_the_floor().await?;
-        stage.put().await?;
-        let (last, quiet) = (value(&stage).await, [A, B, C].map(|node| stage.isolate(node)));
-        sleep(ms(1000)).await;
-        for node in [A, B, C] {
-            put_notes_back(&stage, node, landmark).await;
-            forget_timeline(&stage, node).await;
-        }
-        drop(quiet);
-        stage.registry.restore(State::default());
-        start(&stage, [A, B, C]);
-        stage.order(REBUILD).await?;
+        let last = rebuild_from_disks_of_an_earlier_release(&stage).await?;
         until("all have diverged", || diverged(&stage) == [A, B, C]).await?;
         assert!(stage.client(READER).get(KEY).await.is_err());
 
