@@ -199,11 +199,18 @@ Only the first three entries were measured with the present rules for safety, or
 | [When a version stops being current](when-a-version-stops-being-current.md) | Disks note what arrives late. |
 | [Pinning the null version](pinning-the-null-version.md) | One that is written again keeps its place. |
 | [Reads that disagree](reads-that-disagree.md) | Garbage collection waits for a drive that misreads, goes round a weak sector, and moves a bad block only after twelve equal answers. |
-| [A failed put without a quorum](a-failed-put-without-a-quorum.md) | The hand-over goes by the marks. One case is open. |
+| [A failed put without a quorum](a-failed-put-without-a-quorum.md) | The hand-over goes by the marks, or else disputes it. |
 | [Putting an export back](putting-an-export-back.md) | An export has the whole object, and a command restores it. |
 | [Room at 85% full](room-at-85-percent.md) | Shared chunks count once, and puts go on without a nearly full disk. |
 | [Recounting digests](recounting-digests.md) | Each scrub counts them again. |
 | [A batch shares its thread](a-batch-shares-its-thread.md) | Its names are matched with a policy in slices. |
 | [Reading the changed checks](reading-the-changed-checks.md) | Three were tightened, and one proof does not stand. |
 | [A second reading of eased tests](a-second-reading-of-eased-tests.md) | One had hidden a bug, and several excuses are too wide. |
+| [Lulls between fences](lulls-between-fences.md) | After a run of changes that fence, the next waits for a quiet second. |
+| [A disk's silence outlasts controllers](silence-outlasts-controllers.md) | Every node counts it. |
+| [Second looks in a listing](second-looks-in-a-listing.md) | Only unsure names are read again, so no writer makes it start over. |
+| [Which names there may be](which-names-there-may-be.md) | One place checks them, and those that are stored stay usable. |
+| [What a backup brings back](what-a-backup-brings-back.md) | Keys and rules go in a file of their own. |
+| [What no node can see](what-no-node-can-see.md) | An early 200 declares a length, and a host that may name a bucket is refused. |
+| [What the operator is told](what-the-operator-is-told.md) | One judgement feeds `status`, the metrics and the alerts. |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | 2 to 3% of processor time. |

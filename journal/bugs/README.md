@@ -95,6 +95,12 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A disk that was cut off sweeps away the last copy of a put into a removed bucket](a-last-copy-in-a-removed-bucket-is-swept.md) | **partly fixed** |
 | [`replace` erases the last good copy on a disk that cannot be read just then](replace-erases-the-last-good-copy.md) | **partly fixed** |
 | [A spell of wrong reads has intact disks recorded as lost](wrong-reads-lose-intact-disks.md) | fixed |
+| [A restart between two leaps back ends a retention early](a-restart-forgets-a-leap-back.md) | fixed |
+| [`restore-settings` brings back a rule without the versioning that made it harmless](a-rule-is-restored-without-its-versioning.md) | fixed |
+| [`add` formats a drive that has only begun to read as zeros](add-erases-a-drive-in-a-spell-of-zeros.md) | fixed |
+| [`put-back` undoes the kept side's deletes and undeletes](put-back-undoes-the-kept-sides-deletes.md) | fixed |
+| [`replace` erases the last good copy once a spare disk has taken the partitions](replace-erases-a-disk-that-the-map-forgot.md) | fixed |
+| [`restore-settings` undoes changes that were made after the restore](restored-settings-undo-later-changes.md) | fixed |
 
 ## Wrong answers
 
@@ -169,10 +175,18 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`put-back` undoes later puts and deletes](put-back-undoes-later-writes.md) | fixed |
 | [After clocks that were long ahead are put right, a node that is still ahead gives wrong dates](the-last-wrong-clock-decides-dates.md) | **partly fixed** |
 | [`admin keys` leaves out a key that still works](admin-keys-shows-an-old-map.md) | fixed |
-| [Health probes hide the restore of a young snapshot of etcd](health-probes-hide-a-restore-of-etcd.md) | **partly fixed** |
+| [Health probes hide the restore of a young snapshot of etcd](health-probes-hide-a-restore-of-etcd.md) | **open** |
 | [Empty keys and keys with a zero byte break listings and expiry](names-are-checked-in-some-places.md) | **partly fixed** |
 | [Our nginx file inherits `gzip on`, and true conditions get 412](nginx-compresses-objects.md) | fixed |
 | [`put-back` covers a delete marker that is written during its run](put-back-covers-a-concurrent-marker.md) | fixed |
+| [A failed put appears after a delete by id if it is handed over in a roll call](a-failed-put-is-handed-over-in-a-roll-call.md) | **partly fixed** |
+| [A listing cannot go on from a page that ends on the empty key](a-page-ends-on-the-empty-key.md) | fixed |
+| [A paged listing of uploads skips an ordinary key after an old one with a zero byte](an-old-zero-key-hides-uploads.md) | **partly fixed** |
+| [`disputes` and `settle-disputes` succeed while disks are away](disputes-on-absent-disks-are-passed-over.md) | fixed |
+| [The checker of versions gives up on many failed deletes](failed-deletes-tangle-the-checker.md) | fixed |
+| [Restores that healed long ago let a restart undo the removal of a bucket](healed-restores-undo-a-removal.md) | fixed |
+| [`put-back` fills another tenant's bucket of the same name](put-back-fills-anothers-bucket.md) | fixed |
+| [`put-back` makes an old version current if the newest was damaged](put-back-hides-a-damaged-newest-version.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -280,7 +294,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A drained node whose drive is pulled counts as away](a-drained-node-with-no-drive-counts-as-away.md) | fixed |
 | [A delete by id starves on slow drives](a-delete-by-id-starves-on-slow-drives.md) | fixed |
 | [A clock that is behind keeps versions whose retention has ended](a-slow-clock-keeps-unlocked-versions.md) | fixed |
-| [A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy](a-backup-of-0-1-0-diverges.md) | **partly fixed** |
+| [A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy](a-backup-of-0-1-0-diverges.md) | **open** |
 | [A cluster with no controller reads as whole](a-cluster-without-a-controller-is-whole.md) | fixed |
 | [A controller that reaches no peer keeps its lease](a-cut-off-controller-keeps-its-lease.md) | fixed |
 | [A repair that cannot succeed rewrites the disks for ever](a-hopeless-repair-rewrites-the-disks.md) | fixed |
@@ -288,7 +302,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A rebuild or move waits for the whole maintenance of its target](a-move-waits-for-a-maintenance.md) | fixed |
 | [A long run of delete markers makes a prefix unlistable](a-page-reads-every-marker.md) | **open** |
 | [A backup from just after growth is rebuilt with the map from before](a-rebuild-after-growth-takes-an-old-map.md) | fixed |
-| [A restored backup cannot be listed, and a disputed version under a lock cannot be settled](a-restored-backup-cannot-be-listed.md) | fixed |
+| [A restored backup cannot be listed, and a disputed version under a lock cannot be settled](a-restored-backup-cannot-be-listed.md) | **partly fixed** |
 | [An `add` that fails or times out keeps a disk from rejoining](an-add-strands-a-disk.md) | fixed |
 | [A running node swaps a valid certificate for an expired one](an-expired-certificate-replaces-a-good-one.md) | fixed |
 | [An object that is too long for one member's extents is acknowledged](an-object-is-too-long-for-one-member.md) | **partly fixed** |
@@ -303,6 +317,29 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`status` says to replace every disk on a full file system](status-says-to-replace-disks-on-a-full-file-system.md) | fixed |
 | [Ten faults of the console](ten-faults-of-the-console.md) | fixed |
 | [With two clocks in reach, a wrong one prolongs a maintenance](two-clocks-prolong-a-maintenance.md) | fixed |
+| [A running node swaps a valid certificate for one with a broken chain](a-broken-chain-replaces-a-good-certificate.md) | **partly fixed** |
+| [A completion with too many chunks for one member is acknowledged](a-completion-has-too-many-chunks-for-one-member.md) | fixed |
+| [A lone survivor that crashes serves nothing, even with `--never-restored`](a-crashed-survivor-that-is-never-restored.md) | **open** |
+| [One node's hung `state_dir` fails versioned claims through the others](a-hung-state-dir-fails-versioned-claims.md) | **open** |
+| [A new lifecycle rule waits for another bucket's whole pass](a-new-rule-waits-for-another-pass.md) | **open** |
+| [A controller that keeps restarting puts off a rebuild](a-restarting-controller-puts-off-a-rebuild.md) | **open** |
+| [A rolling restart fails every put that spans the restarts of two of its members](a-rolling-restart-fails-long-puts.md) | **open** |
+| [A version outstays its rule while newer ones expire sooner](a-version-outstays-its-rule.md) | **open** |
+| [After a restart, blank drives in half of the nodes fail every request](blank-drives-in-half-of-the-nodes.md) | **open** |
+| [Disks seem full for some seconds after a node is killed](disks-seem-full-after-a-kill.md) | **open** |
+| [With one node away, failing conditional writes shut out aborts and completions](failing-conditions-shut-out-uploads.md) | **open** |
+| [Full disks refuse most deletes in a versioned bucket](full-disks-refuse-delete-markers.md) | **open** |
+| [Gets that have hung up keep old versions, which take room](hung-up-gets-hold-room.md) | **open** |
+| [`safe-to-stop` makes no trial write during an upgrade](no-trial-write-during-an-upgrade.md) | fixed |
+| [One full disk refuses puts while the cluster is 85% full](one-full-disk-refuses-puts.md) | **open** |
+| [`safe-to-stop` lets two of etcd's three members go](safe-to-stop-lets-two-members-of-etcd-go.md) | fixed |
+| [`settle-disputes` asks for no room](settling-disputes-overfills-disks.md) | fixed |
+| [Slow downloads make idle hard disks shed other large gets](slow-downloads-make-hard-disks-shed.md) | **open** |
+| [The flash cache does not serve objects whose parts are not multiples of 64 KiB](the-flash-cache-misses-odd-parts.md) | **open** |
+| [`cairn_warnings` omits the warnings about a power cut](the-metric-omits-warnings-of-a-cold-start.md) | fixed |
+| [The only node left serves nothing if no client has used it, or after a clean restart](the-only-node-left-finds-no-bucket.md) | **open** |
+| [Waiting clients still hold up a start after a power cut](waiting-clients-still-hold-up-a-start.md) | **open** |
+| [Writes never settle while a member that is not marked as behind is away](writes-never-settle-beside-an-unmarked-member.md) | **open** |
 
 ## Security
 
@@ -333,6 +370,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A policy takes a list for an object](a-policy-takes-a-list-for-an-object.md) | fixed |
 | [A Version 2 link honours conditions that it does not sign](a-version-2-link-carries-unsigned-conditions.md) | **partly fixed** |
 | [One bucket's changes fail other buckets' conditional writes](one-buckets-changes-fail-other-buckets-writes.md) | fixed |
+| [One key's overlapping changes slip past the lull, and starve others](overlapping-changes-slip-past-the-lull.md) | fixed |
 
 ## The checks themselves
 

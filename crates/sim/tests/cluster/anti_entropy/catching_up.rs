@@ -194,7 +194,9 @@ fn saved_digests_stay_true_through_crashes_stops_and_roll_backs_amid_writes() {
     holds_with(with_many_checkpoints, async |stage| {
         put(&stage, 0..200).await?;
         let (mut image, restored) = (stage.snapshot(C), trace::counted("digests-restored"));
-        for _ in 0..12 {
+        // A round may end before the disk has opened.
+        let (mut rounds, mut openings) = (0, 0);
+        while rounds < 12 || openings < 6 {
             let writes = async {
                 for _ in 0..20 {
                     let name = format!("key{}", dice::within(150..250));
@@ -217,12 +219,14 @@ fn saved_digests_stay_true_through_crashes_stops_and_roll_backs_amid_writes() {
             };
             futures::join!(writes, fault);
             image = stage.snapshot(C);
+            rounds += 1;
+            openings += stage.machine(C).replicas().len() as u64;
         }
         stage.until_whole().await?;
         sleep(ms(10_000)).await;
         stage.machine(C).crash(Crash::Power);
         assert_eq!(sync_c(&stage).await?, [0; 4]);
-        assert!(trace::counted("digests-restored") > restored + 6);
+        assert!(trace::counted("digests-restored") > restored + openings);
         Ok(())
     });
 }
