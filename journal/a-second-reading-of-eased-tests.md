@@ -50,3 +50,7 @@ It is independent of the work that it judges. Nothing was built or run, so every
 | A cache in that test (25010835) | Right. One arm cannot read while it flushes, and the test still judges the choice of version. | None. |
 | A tombstone above a disputed value (4e76550e, 41ba1c6b) | Right. A fault must have brought back that very tombstone, and the value gives only errors. | None. |
 | Room for a full disk at the end of a scene (296ac497, 074e8a7d) | Right for what it tests: the room comes after its demands, and the small case ends whole without it. But no test shows that a disk stays behind for want of room for mere tombstones. | The large case without that room, as an expected failure. |
+
+## What has been tightened since
+
+The case of `null` and the two unnamed errors, the foreign drive, the lost disk with no successor, the marks in `DisputedFailedPut`, the 160 seeds, and `all say:` in the hand-over. The other strict forms are not yet tried.

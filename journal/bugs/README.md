@@ -97,7 +97,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A spell of wrong reads has intact disks recorded as lost](wrong-reads-lose-intact-disks.md) | fixed |
 | [A restart between two leaps back ends a retention early](a-restart-forgets-a-leap-back.md) | fixed |
 | [`restore-settings` brings back a rule without the versioning that made it harmless](a-rule-is-restored-without-its-versioning.md) | fixed |
-| [`add` formats a drive that has only begun to read as zeros](add-erases-a-drive-in-a-spell-of-zeros.md) | fixed |
+| [`add` formats a drive that has only begun to read as zeros](add-erases-a-drive-in-a-spell-of-zeros.md) | **partly fixed** |
 | [`put-back` undoes the kept side's deletes and undeletes](put-back-undoes-the-kept-sides-deletes.md) | fixed |
 | [`replace` erases the last good copy once a spare disk has taken the partitions](replace-erases-a-disk-that-the-map-forgot.md) | fixed |
 | [`restore-settings` undoes changes that were made after the restore](restored-settings-undo-later-changes.md) | fixed |
@@ -266,7 +266,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | fixed |
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
 | [After many puts were shed, conditional writes fail with one node away](shed-puts-empty-the-table.md) | **partly fixed** |
-| [An object's room is counted three times if its coordinator dies just after completing it](a-completed-upload-is-counted-thrice.md) | **open** |
+| [An object's room is counted three times if its coordinator dies just after completing it](a-completed-upload-is-counted-thrice.md) | fixed |
 | [A bucket that comes back with an unfinished claim cannot be emptied](a-bucket-that-comes-back-with-a-claim-cannot-be-emptied.md) | fixed |
 | [A damaged current object expires](a-damaged-object-expires.md) | fixed |
 | [A reset connection or an expired certificate passes for a restart of etcd](a-failed-look-at-etcd-passes-for-a-restart.md) | fixed |

@@ -1,6 +1,6 @@
 # `add` formats a drive that has only begun to read as zeros
 
-Kind: lost data. Status: fixed. Found by: a tester of drives' faults.
+Kind: lost data. Status: partly fixed. Found by: a tester of drives' faults.
 
 **How it showed.** A drive with the last copies read as zeros, and its node said so. `add NODE`, for a further drive, formatted both. 20 of 20 acknowledged puts were gone.
 
