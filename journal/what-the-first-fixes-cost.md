@@ -12,3 +12,17 @@ So these figures show the cost in processor time, and say nothing of hard disks.
 
 By the medians a request costs 2 to 3% more. The first run of the old build was disturbed by the machine's other users, and without it the ranges for each core-second hardly overlap.
 The fixes were not timed one by one. Those that came after 747fa625, and full hard disks, have yet to be measured.
+
+## The fixes of healing, backups and listings
+
+Commits f84e09a5 and 25dc9b12 ran in the same way, for 8 s. Each listing is the median of 31 first pages, just after the load. The host was so busy that one build's rate varied fivefold, so **these runs could not show a cost of under a third**.
+
+| | Before | After |
+|---|---|---|
+| 3 to 40 KiB, operations for each core-second | 1,503, 1,589, 2,196 | 1,446, 1,692, 1,715 |
+| The same, versioned | 1,293, 1,737, 1,913 | 1,217, 1,431, 1,398 |
+| 1 to 9 MiB | 37, 59, 54 | 44, 51, 59 |
+| A page of 10 keys, versioned, in ms | 3.2, 3.0, 2.9 | 5.2, 4.5, 4.7 |
+| A page of 1,000 | 21, 35, 56 | 55, 51, 57 |
+
+Versioned buckets were slower in each pair, and only their short pages lie outside the old range. The new build waited longer for the host's processors in two of the three pairs. This should be measured again on a quiet host.
