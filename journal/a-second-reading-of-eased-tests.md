@@ -54,3 +54,8 @@ It is independent of the work that it judges. Nothing was built or run, so every
 ## What has been tightened since
 
 The case of `null` and the two unnamed errors, the foreign drive, the lost disk with no successor, the marks in `DisputedFailedPut`, the 160 seeds, and `all say:` in the hand-over. The other strict forms are not yet tried.
+
+A further reader checked the changes that came after. The search's new short cut and the scene of saved digests are as strict. A dropped case of two restored peers is back, as an expected failure. Two changes are wider than they need be:
+
+- `DisputedFailedPut` takes an acknowledged write for lost by a harmed drive that has only handed it over. It excuses only errors.
+- The operator sets an unreadable drive aside if any key is beyond repair, though that drive may have another key's last copy.

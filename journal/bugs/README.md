@@ -389,3 +389,4 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The oracle expects a mode of a drive that never had it](the-oracle-expects-a-mode-of-a-drive-that-never-had-it.md) | fixed |
 | [The oracle takes a voided put for an early expiry](the-oracle-takes-a-void-for-an-expiry.md) | fixed |
 | [The oracle takes a note for the record of a roll-back, though the disk matches it](a-note-that-showed-no-loss.md) | fixed |
+| [A scene counts on its dice to let a disk open](a-scene-counts-on-its-dice-to-open-a-disk.md) | fixed |

@@ -220,6 +220,7 @@ fn saved_digests_stay_true_through_crashes_stops_and_roll_backs_amid_writes() {
             futures::join!(writes, fault);
             image = stage.snapshot(C);
             rounds += 1;
+            assert!(rounds < 100, "the disk never opens");
             openings += stage.machine(C).replicas().len() as u64;
         }
         stage.until_whole().await?;

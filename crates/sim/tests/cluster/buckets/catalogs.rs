@@ -741,15 +741,28 @@ fn they_keep_that_put_while_two_of_them_are_away() {
 }
 
 /// C was only cut off, so it has not gone back.
-#[test]
-fn the_third_keeps_that_put_if_the_other_two_lose_their_copies() {
-    holds(async |stage| {
+fn lose_two_copies_at_once(are_wiped: bool) {
+    holds(async move |stage| {
+        let images = [A, B].map(|node| (node, stage.snapshot(node)));
         let (bucket, value) = put_unaware_of_a_removal(&stage, &[A, B]).await;
-        stage.wipe_a_and_b();
+        for (node, image) in images {
+            stage.bring_back(node, if are_wiped { Default::default() } else { image });
+        }
         expect_revival(&stage, bucket, value).await?;
         stage.raise_the_floor().await?;
         expect_salvaged(&stage, bucket, value).await
     });
+}
+
+#[test]
+fn the_third_keeps_that_put_if_the_other_two_lose_their_copies() {
+    lose_two_copies_at_once(true);
+}
+
+#[test]
+#[should_panic(expected = "all say: the bucket is gone")]
+fn known_issue_the_third_sweeps_that_put_away_if_the_other_two_go_back_at_once() {
+    lose_two_copies_at_once(false);
 }
 
 /// Once they have caught up, A and B pass for members that never had the put.
