@@ -20,6 +20,7 @@ from pathlib import Path
 
 import doctored
 import history
+import switches_judge
 import versions_doctored
 import versions_judge
 from client import BUCKET, Client, wait_for_late_reads
@@ -27,7 +28,7 @@ from rig import GaveUp, Rig
 from scenarios import SCENARIOS
 from versions_judge import PROMISES, judge
 
-for module in ("conditions", "failed_writes", "folders", "forks", "last_copies", "machines", "old_answers", "outages", "races", "shortages", "shortcuts", "thieves", "versions"):
+for module in ("conditions", "failed_writes", "folders", "forks", "last_copies", "machines", "old_answers", "outages", "races", "shortages", "shortcuts", "switches", "thieves", "versions"):
     importlib.import_module(module)  # It adds its scenarios.
 
 # Counters that show which rare paths a run reached. They restart with their node, so they are too low.
@@ -51,6 +52,11 @@ def parse_arguments():
     return arguments
 
 
+def try_forgeries(entries):
+    plain = doctored.try_forgeries(versions_judge.of_registers(entries))
+    return plain | versions_doctored.try_forgeries(entries) | switches_judge.try_forgeries(entries)
+
+
 def play(arguments):
     """Runs one scenario, as the first process of its own namespaces, and writes down the verdicts."""
     folder = arguments.inside
@@ -72,13 +78,14 @@ def play(arguments):
     wait_for_late_reads()
     entries = history.load(folder)
     verdicts = judge(entries)
+    switches_judge.check(verdicts, entries)
     summary = {
         "checked": verdicts.checked,
         "broken": {promise: cases for promise, cases in verdicts.broken.items() if cases},
         "requests": Counter(f"{e.get('how', e['op'])} {e['outcome']}" for e in entries if e["op"] != "event"),
         "faults": Counter(e["what"] for e in entries if e["op"] == "event" and e["what"] != "expect"),
         "reached": +reached,
-        "forgeries": Counter(() if any(verdicts.broken.values()) else doctored.try_forgeries(versions_judge.of_registers(entries)) | versions_doctored.try_forgeries(entries)),
+        "forgeries": Counter(() if any(verdicts.broken.values()) else try_forgeries(entries)),
     }
     (folder / "summary.json").write_text(json.dumps(summary, indent=1))
 
@@ -115,7 +122,7 @@ def report(summaries):
     for name in ("requests", "faults", "reached"):
         print(f"\n{name}: " + ", ".join(f"{count} {what}" for what, count in sorted(total(name).items())))
     print(f"\nforgeries caught: {', '.join(sorted(total('forgeries')))}\n")
-    for promise, words in PROMISES.items():
+    for promise, words in (PROMISES | switches_judge.PROMISES).items():
         broken = sum(len(summary["broken"].get(promise, [])) for summary in summaries)
         checked = total("checked")[promise]
         verdict = f"BROKEN {broken}x" if broken else "held" if checked else "untested"

@@ -43,6 +43,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, instance: n1 }
             exp_annotations: { summary: "n1 has damaged objects that are not being repaired, and may have no good copy. Replace no disk, and run `cairn admin status`." }
+  - name: disputes page once, however many nodes have them
+    interval: 1m
+    input_series:
+      - { series: 'cairn_disputed_objects{job="cairn",instance="n1"}', values: 0x9 3x10 }
+      - { series: 'cairn_disputed_objects{job="cairn",instance="n2"}', values: 0x9 2x10 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: CairnObjectsDisputed, exp_alerts: [] }
+      - eval_time: 16m
+        alertname: CairnObjectsDisputed
+        exp_alerts:
+          - exp_labels: { severity: page, job: cairn }
+            exp_annotations: { summary: "Objects are disputed, so gets and listings of them fail. See 'An object is disputed'." }
   - name: only a certificate that is about to expire raises a ticket
     interval: 1m
     input_series:

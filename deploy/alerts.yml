@@ -13,6 +13,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "Two copies were lost and the third may have missed writes. See 'Two disks of a partition are lost'."
+      - alert: CairnObjectsDisputed
+        expr: max by (job) (cairn_disputed_objects) > 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: "Objects are disputed, so gets and listings of them fail. See 'An object is disputed'."
       - alert: CairnDamageStays
         expr: cairn_damaged_objects > 0
         for: 15m

@@ -193,7 +193,12 @@ Only the first three entries were measured with the present rules for safety, or
 | Entry | Decision |
 |---|---|
 | [What waits from 7bd63bcb](what-waits-from-7bd63bcb.md) | Its fixes are taken over. Its features and speed work stay in that commit. |
-| [What a client is told](what-a-client-is-told.md) | A late error is never a whole answer, and a balancer repeats no write. |
+| [What a client is told](what-a-client-is-told.md) | A late error has every sign of failure, and a balancer repeats no write. |
+| [Promises put back](promises-put-back.md) | Which dropped or narrowed promises hold again, and which do not. |
+| [A third reading of changed tests](a-third-reading-of-changed-tests.md) | Which changed checks and arguments stand. |
+| [What became of the eased tests](what-became-of-the-eased-tests.md) | Which are strict again, and which are open. |
+| [The threat model, clause by clause](the-threat-model-clause-by-clause.md) | Each clause's test. One warning, about an old build, has none. |
+| [Auditing settings, rights and expiry](auditing-settings-rights-and-expiry.md) | Changes go one way, and no error counts against Cairn. |
 | [What can be read is in force](what-can-be-read-is-in-force.md) | Readers of a setting finish its barrier, and taking a right away fences. |
 | [One source of time](one-source-of-time.md) | Each node saves a count of the time, which alone may destroy by age or end a lock. |
 | [When a version stops being current](when-a-version-stops-being-current.md) | Disks note what arrives late. |
@@ -214,3 +219,5 @@ Only the first three entries were measured with the present rules for safety, or
 | [What no node can see](what-no-node-can-see.md) | An early 200 declares a length, and a host that may name a bucket is refused. |
 | [What the operator is told](what-the-operator-is-told.md) | One judgement feeds `status`, the metrics and the alerts. |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | 2 to 3% of processor time. |
+| [What the fixes cost together](what-the-fixes-cost-together.md) | No throughput. Large puts on full hard disks had a longer tail. |
+| [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md) | One excuse and two scenes were weaker, and three arguments are no proof. |

@@ -32,7 +32,7 @@ This is what stays. The fear for acknowledged versions was mostly wrong. Two mem
 | | What is done |
 |---|---|
 | A member that has it did not answer | The hand-over waits for every member that is not gone. No member gets its vote back without them all, so that delays no request. |
-| Both are known to have lost it | The partition is bound for doubt, and the version is handed over as it is. |
+| Both are known to have lost it | The partition is bound for doubt, and the version is handed over as it is, [which a seed showed to be wrong](bugs/a-failed-put-is-handed-over-before-a-doubt.md). |
 | One has lost it unnoticed | This is the run that looks like a failed put. It is disputed, so it is kept and gives an error. |
 
 The oracle's new excuse, `DisputedFailedPut`, takes a write that was never acknowledged, a later claim on its name on some drive, and a map after that with fewer than two voters, whose marks show nothing.

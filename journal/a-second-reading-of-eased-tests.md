@@ -53,9 +53,25 @@ It is independent of the work that it judges. Nothing was built or run, so every
 
 ## What has been tightened since
 
-The case of `null` and the two unnamed errors, the foreign drive, the lost disk with no successor, the marks in `DisputedFailedPut`, the 160 seeds, and `all say:` in the hand-over. The other strict forms are not yet tried.
+The case of `null` and the two unnamed errors, the foreign drive, the lost disk with no successor, the marks in `DisputedFailedPut`, the 160 seeds, and `all say:` in the hand-over.
 
-A further reader checked the changes that came after. The search's new short cut and the scene of saved digests are as strict. A dropped case of two restored peers is back, as an expected failure. Two changes are wider than they need be:
+Then the rest:
 
-- `DisputedFailedPut` takes an acknowledged write for lost by a harmed drive that has only handed it over. It excuses only errors.
+| Check | Now | What it showed |
+|---|---|---|
+| A bucket that returns | Needs a restore, a harmed drive or a declared loss before it. | Nothing new. A planted return is caught. |
+| Expiries | A rule counts only until its removal is acknowledged, and newer versions are counted. | Nothing new. Two scenes leave a rule of the protocol out, and the oracle alone catches each. |
+| A lost leaf | Excuses the divergence of its own drive only. | Nothing new. |
+| A lost change of mode | No folder or drive may have kept it. | Nothing new. |
+| A second try at settled keys | Follows only a refused read, and must serve that very key. | Nothing new. |
+| Errors before a settled read | One is free only if it is `SlowDown`, or its node's map was outdated by its end. | A read began under a map in which the survivor was still marked, which the first form overlooked. A save that a fault had slowed outlasted the storm. The check now waits for that, as for a stalled task. |
+| All that is due must expire | In every run, unless something is damaged, disputed or in doubt at the end. A date ahead excuses one version. | Nothing new. |
+| A get beneath a tombstone | Back, as an expected failure. | [It waits](bugs/a-get-beneath-a-deleted-version-waits.md). |
+
+A further reader checked the changes that came after. The search's new short cut and the scene of saved digests are as strict. A dropped case of two restored peers is back, as an expected failure. Two changes were wider than they need be:
+
+- `DisputedFailedPut` took an acknowledged write for lost by a harmed drive that had only handed it over. It no longer does.
 - The operator sets an unreadable drive aside if any key is beyond repair, though that drive may have another key's last copy.
+
+The demand for a cause of each error before a settled read was withdrawn when a third seed failed it. That seed shows [a bug](bugs/waiting-copies-stall-a-disk.md), and the demand is back.
+`forks` 473722292234514 is not traced, in which a disk lacks its timeline after one rebuild, and the oracle finds no lost leaf on its drive.

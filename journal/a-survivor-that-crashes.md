@@ -24,6 +24,6 @@ The registry, C's disk and C's `state_dir` are the same in both runs, and no oth
 |---|---|
 | Serve all the same | One restore from an image, with no memory, would give a stale read. |
 | Acknowledge nothing in a partition with two members given up, until the registry has recorded that one is back | It rules out the second run by breaking S. It also needs a record that C has flushed and raised its stamp since, which is a clean stop for each partition. That is a new mechanism, only to spare the innocent run. |
-| Serve with `--never-restored` | The second run is then ruled out by the operator's word, and the notes of flushes show a lost flush. It is possible, and was not built. The checks use the default. |
+| Serve with `--never-restored` | The second run is then ruled out by the operator's word, and the notes of flushes show a lost flush. It is possible, and was [built later](bugs/a-crashed-survivor-that-is-never-restored.md). The checks use the default. |
 
 The remedies stay: bring back either peer, or `declare-lost` both.

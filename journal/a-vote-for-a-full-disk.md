@@ -23,7 +23,7 @@ In the model a disk may take this step whenever the map allows it, full or not.
 ## Only where nothing is ever restored
 
 At first every cluster did this. [An independent check](attacking-saved-digests-and-regained-votes.md) then staged a full disk whose machine was restored so recently that nothing showed it. It got its vote. No answer was wrong, but the rule is that an old disk catches up before it votes.
-So a disk proposes the change only under `--never-restored`, where the notes of flushes in `state_dir` show every old disk. Elsewhere the errors stay, as a known issue.
+So a disk proposes the change only under `--never-restored`, where the notes of flushes in `state_dir` show every old disk. Elsewhere it does so only if it lacks nothing but tombstones of keys that it has no entry for.
 
 ## What it costs, and what is left
 

@@ -50,7 +50,7 @@ No client can shorten an election, as a read without a leader could be stale.
 ## What is left
 
 **Single requests still take one to three seconds** just after a rack goes, whether or not a member of etcd goes too, as they did before. In one logged run of 48 nodes, the slow spell matched 1.6 s of some 60 deltas a second that recorded disks as behind.
-Each disk needs 17 such records before all its partitions are covered, and the nodes race for them. Nothing was tried.
+Each disk needs 17 such records before all its partitions are covered, and the nodes race for them. Nothing was tried. It still shows: with 12 nodes on a busy machine, the slowest request took 1.8 s, and none failed.
 
 ## Counting it
 

@@ -60,3 +60,12 @@ One whose stamp is unreadable hands over as a damaged disk. To keep it closed wo
 
 **A needless divergence remains** for a disk that missed a rebuild, and has a write of an epoch that no admitted disk had reached. It diverges if a disk opened in between, or at the second rebuild.
 By reading, so does any disk from the epochs that the first copy lacked, if the second rebuild comes 32,768 epochs later, or from a copy that was saved before the first had admitted its disks.
+
+**A later attempt** admitted, at the second rebuild, a disk that went on with no opening from where the first rebuild's one history ended. The expected failure passed, but the rule merged two histories, and was taken out.
+In one run, the first rebuild admits one history. In the other, its map is saved, it then admits a restored history too, which writes on, and the second rebuild starts from the saved map.
+The second map and the late disk are the same in both, and the other disks' timelines differ only in digests that nothing can be compared with. In the second run both sides have written, so the disk must diverge in both.
+`a_disk_that_went_furthest_diverges_if_the_first_rebuild_went_on_with_another_history` is that run, and failed under the new rule.
+
+**Random runs reach this.** Two of about 23,000 seeds of `forks` stuck on it, once the oracle no longer excused every divergence for one lost leaf. It now excuses a disk with no write from after either of the last two rebuilds.
+In the seed that was traced, the first rebuild had admitted the late disk's history as a second branch, and the second rebuild forgot that branch. A map that kept such branches could admit the disk. That was not built.
+By reading, it needs each kept branch's writes too, and a mark that the rebuilt history descends from it, so a new field of the map. It would not mend the expected failure, whose disk went beyond every admitted branch.

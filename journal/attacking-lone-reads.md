@@ -65,13 +65,13 @@ Splits and moves were attacked in a scene. The overflow was only read, and has i
 ## A survivor that crashes
 
 It serves nothing, and that is forced wherever machines may be restored. In one run it loses power at *t*. In the other it flushes one more put, and its disk and `state_dir` are then restored to *t*, before its next report.
-To serve in the first would be stale in the second, with no memory restored at all. With `--never-restored` it is not forced, as the notes of flushes show a lost flush. That was not built.
+To serve in the first would be stale in the second, with no memory restored at all. With `--never-restored` it is not forced, as the notes of flushes show a lost flush. That was [built later](bugs/a-crashed-survivor-that-is-never-restored.md).
 
 ## A hand-over that never ends
 
 One scene of returning disks got stuck on 23 of 24 seeds once lone reads came in. A's copy of a failed put has rotted, and B is restored to an image that has a good one. The scene holds back A's void until a get is answered.
 That used to be after B's hand-over. Now C answers at once, and rightly. A then tries to copy its rotten version to C, which B does not show until it has handed over. B asks for the key's lock, and times out.
-The trace suggests that the others' attempts keep the lock from it. It is not fixed. The scene runs as before with `lone_reads = false`, and the new order is a known issue.
+The trace suggests that the others' attempts keep the lock from it. That was so, and it is [now fixed](bugs/a-hand-over-never-gets-its-turn.md). The scene runs in both orders.
 
 ## The tests that had changed
 

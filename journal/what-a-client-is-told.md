@@ -9,10 +9,10 @@ Users have other balancers, so each fix belongs in the node if it can be there. 
 |---|---|
 | No early answer | A copy that outlasts its client's timeout could never succeed. |
 | Interim answers (1xx) until the real status | Not every client and proxy passes over many of them. |
-| A whole `<Error>` with a date that mc cannot parse | It keeps the code, but mends only one client. |
+| **A whole `<Error>` with a date that mc cannot parse** | It keeps the code. We first guessed that it mends only one client. It misled none of 22. |
 | Cut the connection after a whole `<Error>` | A streaming parser stops at `</Error>`, and never meets the cut. |
 | Leave the XML open, and cut | Built first. We guessed that every client handles what looks like a crash, and [two do not](bugs/a-cut-copy-misleads-the-aws-cli.md). |
-| **Leave the XML open, and end the body** | Clients fail in their parser, or see the error. Some lose the code. |
+| Leave the XML open, and end the body | Built second. Most clients fail in their parser, but [two take that for no error](bugs/open-xml-misleads-s3fs.md). |
 
 A client that never reads the body is misled by all but the first.
 

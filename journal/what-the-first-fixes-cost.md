@@ -11,7 +11,7 @@ So these figures show the cost in processor time, and say nothing of hard disks.
 | 2 to 12 MiB, over TLS | 815, 872, 897 | 875, 862, 878 | 43, 43, 44 | 43, 42, 43 |
 
 By the medians a request costs 2 to 3% more. The first run of the old build was disturbed by the machine's other users, and without it the ranges for each core-second hardly overlap.
-The fixes were not timed one by one. Those that came after 747fa625, and full hard disks, have yet to be measured.
+The fixes were not timed one by one. [All of them together](what-the-fixes-cost-together.md) were measured later.
 
 ## The fixes of healing, backups and listings
 

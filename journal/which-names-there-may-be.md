@@ -6,7 +6,7 @@ Only the chosen design was built. The others were ruled out by argument, so they
 | Option | Why not |
 |---|---|
 | Refuse every new key with a zero byte | It is the simplest rule. But such keys work without versioning, are promised and tested, and an export that has one could not be put back. It does nothing for those that are stored. |
-| Give such keys versions as they are | The first guess was that the versions of `a\0b` would mix with those of `a`. They would not, as an inverted position begins with 255, which UTF-8 never has. But they would all come before them, and disks merge null versions and the others by name. |
+| Give such keys versions as they are | The first guess was that the versions of `a\0b` would mix with those of `a`. They would not, as an inverted position begins with 255, which UTF-8 never has. But they would all come before them, and disks merge null versions and the others by name. [It was built later](bugs/names-are-checked-in-some-places.md#delete-markers). |
 | Escape the zero in a version's key | To sort after every position, a zero must become nine bytes. Long keys would no longer fit, and each reader of a name, for its partition or its common prefix, would have to copy it. It is also a new format. |
 | Expire such an object by a `null` marker | That destroys bytes which versioning promises to keep. Deleting late is always allowed. |
 | **Refuse just what cannot work, in one function** | Chosen. |

@@ -24,12 +24,19 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [Two clocks that stood still in an outage end locks and expire new objects](two-clocks-that-stood-still-end-a-lock.md) | **open** |
+| [A bucket that is removed after a false `trust-registry` takes its hidden objects along](a-bucket-removed-after-a-false-word.md) | open |
+| [An image that comes after `accept-survivors` loses objects if the floor rises during its hand-over](a-late-image-skips-objects.md) | fixed |
+| [A version that was given up covers a later conditional put](a-kept-version-covers-a-conditional-put.md) | fixed |
+| [A drive that takes no writes hands nothing over, and its last copies are given up](a-drive-that-takes-no-writes-hands-nothing-over.md) | fixed |
+| [`mv` on s3fs destroys a file when its long copy fails](open-xml-misleads-s3fs.md) | fixed |
 | [A write whose sender has hung up undoes a later one](an-abandoned-write-undoes-a-later-one.md) | **partly fixed** |
 | [An object can be neither read nor repaired if a different block rots in each copy](a-different-block-rots-in-each-copy.md) | fixed |
 | [A disk that was declared lost after a restore returns, and undoes later puts](a-lost-history-outranks-later-puts.md) | fixed |
 | [After `accept-survivors`, a backup's objects are taken for deleted](a-backup-after-the-acceptance.md) | **partly fixed** |
 | [An upload ends with no object if every copy of its failed completion's claim rots](a-rotten-claim-ends-an-upload.md) | **partly fixed** |
 | [A move erases every copy of an object that cannot be read just then](a-move-erases-unreadable-copies.md) | **partly fixed** |
+| [`cairn dev` formats a file that may have the last good copy](dev-formats-the-last-good-copy.md) | fixed |
 | [A disk file that is deleted under a running node goes on counting as a copy](a-deleted-disk-file-counts-as-a-copy.md) | fixed |
 | [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
@@ -71,11 +78,12 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A lifecycle rule with no filter expires the whole bucket](a-rule-with-no-filter-empties-the-bucket.md) | fixed |
 | [A bucket's setting reads as set before it is in force](a-setting-reads-as-set-before-it-is-in-force.md) | fixed |
 | [Over TLS or through nginx, a write that its client has closed undoes a later one](a-tls-hang-up-is-not-seen.md) | fixed |
+| [Over TLS 1.3, a write gets 503 if its client pipelines](a-short-tls-record-is-taken-for-a-hang-up.md) | fixed |
 | [An abort with no upload id deletes the object](an-abort-without-an-id-deletes-the-object.md) | fixed |
 | [An export saves only bytes, and the runbook then erases the disk](an-export-saves-only-bytes.md) | fixed |
 | [Garbage collection writes a wrong read as the chunk, and resets the good bytes](garbage-collection-keeps-a-wrong-read.md) | fixed |
 | [Behind HAProxy, a failed upload after an empty one looks stored](haproxy-hides-connection-close.md) | fixed |
-| [Leaping clocks destroy objects, uploads and locked versions](leaping-clocks-destroy-data.md) | fixed |
+| [Leaping clocks destroy objects, uploads and locked versions](leaping-clocks-destroy-data.md) | **partly fixed** |
 | [`mc mv` destroys an object when its copy fails after the early `200`](mc-takes-a-late-error-for-a-result.md) | fixed |
 | [Our nginx file sends a write again when its node dies](nginx-repeats-a-write.md) | fixed |
 | [One node's setting deletes objects and uploads early](one-nodes-setting-deletes-early.md) | fixed |
@@ -83,6 +91,10 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A put and the removal of its bucket both succeed](a-put-and-the-removal-of-its-bucket-both-succeed.md) | fixed |
 | [Through nginx, a stream that is tried again is still stored empty](nginx-gives-a-spent-stream-a-length.md) | fixed |
 | [Clocks that leap back destroy objects, uploads and default locks](clocks-that-leap-back.md) | **partly fixed** |
+| [Of two clocks, the one that is still wrong overrules the one that was put right](a-tie-overrules-a-clock-that-was-put-right.md) | fixed |
+| [A bucket that is created during a leap has nodes with no count believe the leap](a-bucket-made-in-a-leap-vouches-for-it.md) | fixed |
+| [A node that restarts early in its upgrade believes a leap of the clocks](a-restart-in-the-upgrade-believes-a-leap.md) | fixed |
+| [After an outage, a node with a right clock dates new objects too early](a-saved-time-dates-a-put-early.md) | fixed |
 | [Garbage collection believes a drive that reads as zeros for a while](garbage-collection-believes-a-drive-that-reads-as-zeros.md) | fixed |
 | [Through an nginx that speaks HTTP/2, a retried stream is stored empty](a-spent-stream-over-http-2.md) | fixed |
 | [Brief leaps back that recur for over a day end things early](leaps-back-that-recur.md) | fixed |
@@ -93,12 +105,13 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Gets, scrubs and recovery believe a drive that reads as zeros for a while](a-drive-that-reads-as-zeros-is-believed.md) | fixed |
 | [With no `s3.domain`, a request that names its bucket in the host acts on another](a-host-names-a-bucket-with-no-domain.md) | **partly fixed** |
 | [A disk that was cut off sweeps away the last copy of a put into a removed bucket](a-last-copy-in-a-removed-bucket-is-swept.md) | **partly fixed** |
-| [`replace` erases the last good copy on a disk that cannot be read just then](replace-erases-the-last-good-copy.md) | **partly fixed** |
+| [`replace` erases the last good copy on a disk that cannot be read just then](replace-erases-the-last-good-copy.md) | fixed |
 | [A spell of wrong reads has intact disks recorded as lost](wrong-reads-lose-intact-disks.md) | fixed |
 | [A restart between two leaps back ends a retention early](a-restart-forgets-a-leap-back.md) | fixed |
 | [`restore-settings` brings back a rule without the versioning that made it harmless](a-rule-is-restored-without-its-versioning.md) | fixed |
-| [`add` formats a drive that has only begun to read as zeros](add-erases-a-drive-in-a-spell-of-zeros.md) | **partly fixed** |
+| [`add` formats a drive that has only begun to read as zeros](add-erases-a-drive-in-a-spell-of-zeros.md) | fixed |
 | [`put-back` undoes the kept side's deletes and undeletes](put-back-undoes-the-kept-sides-deletes.md) | fixed |
+| [`put-back` hides a live object behind the diverged side's delete marker](put-back-deletes-unasked.md) | fixed |
 | [`replace` erases the last good copy once a spare disk has taken the partitions](replace-erases-a-disk-that-the-map-forgot.md) | fixed |
 | [`restore-settings` undoes changes that were made after the restore](restored-settings-undo-later-changes.md) | fixed |
 
@@ -106,6 +119,12 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [A failed put appears once survivors are accepted](a-failed-put-is-handed-over-before-a-doubt.md) | **open** |
+| [A disk that was long away brings a removed bucket back](a-long-absence-brings-a-removed-bucket-back.md) | **partly fixed** |
+| [minio-js misses keys, or lists for ever](a-next-marker-misleads-minio-js.md) | fixed |
+| [A failed removal or maintenance lands after its opposite was acknowledged](a-failed-change-lands-after-its-opposite.md) | fixed |
+| [A failed `import-key` lands after `revoke-key` found no such key](a-failed-import-lands-after-a-revocation.md) | fixed |
+| [A restore forgets that a member is behind, and keeps the write that it missed](a-restore-forgets-a-mark-and-keeps-the-write.md) | fixed |
 | [A deleted value returns with its bucket, though a member has settled its delete](a-deleted-value-returns-with-its-bucket.md) | fixed |
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
@@ -151,6 +170,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A node that is cut off says that a removed bucket exists, and that a public one is private](a-cut-off-node-speaks-for-a-bucket.md) | fixed |
 | [Empty headers and a form's second file are passed over, and some harmless requests are refused](empty-headers-and-second-files.md) | fixed |
 | [A batch of which every delete fails gets 200](a-batch-that-fails-whole-gets-200.md) | fixed |
+| [A batch of deletes gets `SlowDown` though some may take effect](a-batch-in-doubt-gets-slow-down.md) | fixed |
 | [A bucket that was made again gets 404 from a node that was paused](a-bucket-that-was-made-again-is-denied.md) | fixed |
 | [`copy_cluster.py` says "0 failed" after leaving out versions and locks](a-copy-of-a-cluster-drops-versions.md) | fixed |
 | [While versioning is suspended, a copy of the null version onto its key is answered about the current version](a-copy-of-the-null-version-reads-the-current-one.md) | fixed |
@@ -168,46 +188,87 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A put that races the removal of its bucket brings the bucket back](a-failed-put-brings-a-removed-bucket-back.md) | fixed |
 | [A presumed floor counts as passed on though no member has noted it](a-presumed-floor-is-passed-to-nobody.md) | **partly fixed** |
 | [A retired disk brings deleted objects back once a partition has lost all its settled members](a-retired-disk-undoes-deletes.md) | fixed |
-| [One old disk brings a removed bucket back](one-old-disk-brings-a-removed-bucket-back.md) | **open** |
+| [One old disk brings a removed bucket back](one-old-disk-brings-a-removed-bucket-back.md) | **partly fixed** |
+| [A rebuild brings back a bucket that was removed while a node was down](a-rebuild-brings-a-removed-bucket-back.md) | **partly fixed** |
+| [A restored disk's round waits for the third member](a-round-waits-for-the-third-member.md) | **open** |
 | [AWS CLI 2 exits with 0 when a failed copy's connection is cut](a-cut-copy-misleads-the-aws-cli.md) | fixed |
 | [A null version that lands late is shown as current](a-late-null-version-is-shown-as-current.md) | fixed |
 | [A `put-back` that fails leaves an old version current, and says that it left the key](put-back-leaves-an-old-version-current.md) | fixed |
 | [`put-back` undoes later puts and deletes](put-back-undoes-later-writes.md) | fixed |
-| [After clocks that were long ahead are put right, a node that is still ahead gives wrong dates](the-last-wrong-clock-decides-dates.md) | **partly fixed** |
+| [After clocks that were long ahead are put right, a node that is still ahead gives wrong dates](the-last-wrong-clock-decides-dates.md) | fixed |
+| [One clock that is ahead, with a node away, makes a default retention last for years](one-of-two-clocks-locks-for-years.md) | fixed |
+| [One wrong clock counts twice while a partition moves within its node](one-clock-counts-twice-in-a-move.md) | fixed |
+| [Clocks that leap ahead prolong a default retention by as much](a-few-clocks-ahead-prolong-a-retention.md) | **partly fixed** |
 | [`admin keys` leaves out a key that still works](admin-keys-shows-an-old-map.md) | fixed |
-| [Health probes hide the restore of a young snapshot of etcd](health-probes-hide-a-restore-of-etcd.md) | **open** |
-| [Empty keys and keys with a zero byte break listings and expiry](names-are-checked-in-some-places.md) | **partly fixed** |
+| [Health probes hide the restore of a young snapshot of etcd](health-probes-hide-a-restore-of-etcd.md) | **partly fixed** |
+| [With `--never-restored`, a disk keeps its vote though its last put and that put's note are gone](a-kept-vote-outlasts-a-lost-note.md) | **partly fixed** |
+| [A disk that is taken back after it seemed blank revives a removed bucket](a-disk-that-is-taken-back-revives-a-bucket.md) | **partly fixed** |
+| [Empty keys and keys with a zero byte break listings and expiry](names-are-checked-in-some-places.md) | fixed |
 | [Our nginx file inherits `gzip on`, and true conditions get 412](nginx-compresses-objects.md) | fixed |
 | [`put-back` covers a delete marker that is written during its run](put-back-covers-a-concurrent-marker.md) | fixed |
 | [A failed put appears after a delete by id if it is handed over in a roll call](a-failed-put-is-handed-over-in-a-roll-call.md) | **partly fixed** |
 | [A listing cannot go on from a page that ends on the empty key](a-page-ends-on-the-empty-key.md) | fixed |
-| [A paged listing of uploads skips an ordinary key after an old one with a zero byte](an-old-zero-key-hides-uploads.md) | **partly fixed** |
+| [A paged listing of uploads skips an ordinary key after an old one with a zero byte](an-old-zero-key-hides-uploads.md) | fixed |
 | [`disputes` and `settle-disputes` succeed while disks are away](disputes-on-absent-disks-are-passed-over.md) | fixed |
 | [The checker of versions gives up on many failed deletes](failed-deletes-tangle-the-checker.md) | fixed |
 | [Restores that healed long ago let a restart undo the removal of a bucket](healed-restores-undo-a-removal.md) | fixed |
 | [`put-back` fills another tenant's bucket of the same name](put-back-fills-anothers-bucket.md) | fixed |
 | [`put-back` makes an old version current if the newest was damaged](put-back-hides-a-damaged-newest-version.md) | fixed |
+| [`put-back` never names a delete, if its key needs a flag](put-back-never-names-a-delete.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 
 | Bug | Status |
 |---|---|
+| [A reader's marks void its own listing from one member](a-reader-voids-its-own-lone-listing.md) | **open** |
+| [A listing spends its time on the trial of a blocked partition](a-listing-spends-its-time-on-a-trial.md) | **open** |
+| [A node crashes if a disk is removed while a read waits](a-read-asks-a-removed-disk.md) | fixed |
+| [A node is "safe to stop" before a restarted peer can serve conditional writes](safe-to-stop-before-a-comparison.md) | open |
+| [A long copy is answered with no version ids](a-long-copy-names-no-version.md) | open |
+| [Writes never settle on a member that cannot reach one of its peers](writes-never-settle-across-a-cut-link.md) | open |
+| [A completion counts twice against the quota](a-completion-counts-twice.md) | open |
+| [With etcd down, a key whose put was abandoned takes no conditional write](an-abandoned-put-needs-etcd.md) | open |
+| [Conditional writes fail if one node dies during a drain or after a disk is added](a-node-dies-during-a-move.md) | open |
+| [A put that is refused for split clocks stops a delete by id](a-refused-put-stops-a-delete-by-id.md) | open |
+| [rclone cannot upload a single file while etcd is down](a-repeated-create-bucket-needs-etcd.md) | open |
+| [A backup of a well-filled cluster cannot be restored onto disks of the same size](a-backup-does-not-fit-its-own-disks.md) | open |
+| [With three nodes, a rebuild that cannot end does not stop at 90%](three-nodes-overrun-the-stop.md) | open |
+| [Two lost nodes return to a well-filled cluster, and can be neither used nor replaced](lost-disks-return-to-a-full-cluster.md) | open |
+| [A peer's old count has a node given up early](a-peers-old-count-gives-a-node-up-early.md) | fixed |
+| [`status` through a node that is cut off advises giving up its healthy peers](a-cut-off-node-advises-giving-up-its-peers.md) | fixed |
+| [A version does not expire beneath a `null` version that keeps being replaced](a-version-outstays-beneath-null.md) | **open** |
+| [One bad sector whose reads fail slowly stops a well-filled disk's writes](a-slow-bad-sector-holds-up-collection.md) | **open** |
+| [Two messages advise a `restore-settings` that cannot help](wrong-advice-about-restore-settings.md) | fixed |
+| [A drive inherits the size of one whose `add` failed](a-failed-add-leaves-its-size.md) | fixed |
+| [After failed `add`s at its founding, a cluster that has never had a write is in doubt](a-failed-first-add-casts-a-doubt.md) | fixed |
+| [nginx refuses puts with long tags or much metadata](nginx-refuses-long-headers.md) | fixed |
+| [`s3cmd multipart` never ends with over 1,000 open uploads](a-misspelt-marker-is-ignored.md) | fixed |
+| [A renewal with a damaged later certificate is taken up](a-damaged-chain-is-taken-up.md) | fixed |
+| [Behind nginx, Go's SDK 1 cannot repeat a large put](nginx-drops-a-signed-expect.md) | fixed |
+| [A get beneath a deleted version waits for the flush of a newer one](a-get-beneath-a-deleted-version-waits.md) | **open** |
 | [A download that is read very slowly is cut off](a-slow-reader-is-cut-off.md) | fixed |
 | [Clients that pause in mid-put make a healthy disk refuse everybody](paused-puts-stall-a-disk.md) | fixed |
 | [A write that waits for its bucket to reopen stops its node from saving the map, for ever](a-waiting-write-holds-the-archive.md) | fixed |
 | [`accept-survivors` is refused for as long as `replace` keeps being tried on a damaged disk](a-damaged-disk-is-examined-twice.md) | fixed |
 | [A rebuild waits in silence if the only disks that could take it are draining](a-rebuild-waits-for-draining-disks.md) | fixed |
 | [A last disk serves nothing until the other two are declared lost](a-survivor-that-is-alone.md) | **partly fixed** |
-| [An old copy does not mend an object that was given tags and then written again](an-old-copy-does-not-mend-a-rewritten-object.md) | **open** |
+| [A restored disk never gets its turn to hand over](a-hand-over-never-gets-its-turn.md) | fixed |
+| [On slow disks, each seal undoes a pass of settling](a-seal-undoes-a-pass-of-settling.md) | fixed |
+| [An old copy does not mend an object that was given tags and then written again](an-old-copy-does-not-mend-a-rewritten-object.md) | fixed |
 | [A last disk that has missed some writes gives errors for all its keys](a-survivor-that-is-behind.md) | **open** |
 | [A rebuild puts empty partitions in doubt, though no disk has lost anything](an-empty-partition-seems-to-have-been-left.md) | **partly fixed** |
 | [A partition gives errors with one node away while a move is not ratified](errors-until-a-move-is-ratified.md) | **partly fixed** |
-| [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **open** |
-| [Overloaded and short of processors, a node serves gets and almost no large puts](puts-starve-on-a-node-short-of-processors.md) | **partly fixed** |
+| [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **partly fixed** |
+| [Partitions stay at one copy while others get their third](third-copies-take-the-room-of-second-ones.md) | **partly fixed** |
+| [A restart of another node lifts the stop of a rebuild](a-restart-lifts-the-stop-of-a-rebuild.md) | fixed |
+| [A rebuild underrates what is stored, and fills disks beyond its limits](a-rebuild-underrates-what-is-stored.md) | **open** |
+| [Overloaded and short of processors, a node serves gets and almost no large puts](puts-starve-on-a-node-short-of-processors.md) | fixed |
+| [Copies that wait for a silent source make a healthy disk refuse every request](waiting-copies-stall-a-disk.md) | **open** |
+| [A node on a starved machine serves almost nothing in a flood](a-starved-node-collapses-in-a-flood.md) | **open** |
 | [On very slow disks a node lets the whole crowd in between two batches, or refuses all of it](shedding-lapses-between-batches.md) | **partly fixed** |
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
 | [Changing a long object's tags keeps a catch-up or a rebuild from ending](tags-starve-a-copy.md) | **partly fixed** |
-| [A full disk cannot take a long copy that only replaces as many bytes](no-room-to-replace-a-long-object.md) | **partly fixed** |
+| [A full disk cannot take a long copy that only replaces as many bytes](no-room-to-replace-a-long-object.md) | fixed |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |
 | [After a node returns, a listing with a delimiter is silent for minutes](a-listing-takes-a-round-for-each-stale-key.md) | fixed |
@@ -265,7 +326,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Moves that cannot be ratified keep members from catching up](unratified-moves-block-catching-up.md) | fixed |
 | [While a partition moves, a request waits for a silent member that it could do without](waiting-for-a-silent-member-during-a-move.md) | fixed |
 | [Conditional writes, completions and aborts get 503 in a whole cluster with no fault](writes-that-read-first-fail-with-no-fault.md) | fixed |
-| [After many puts were shed, conditional writes fail with one node away](shed-puts-empty-the-table.md) | **partly fixed** |
+| [After many puts were shed, conditional writes fail with one node away](shed-puts-empty-the-table.md) | fixed |
 | [An object's room is counted three times if its coordinator dies just after completing it](a-completed-upload-is-counted-thrice.md) | fixed |
 | [A bucket that comes back with an unfinished claim cannot be emptied](a-bucket-that-comes-back-with-a-claim-cannot-be-emptied.md) | fixed |
 | [A damaged current object expires](a-damaged-object-expires.md) | fixed |
@@ -276,23 +337,24 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [After a split, one replica alone serves none of its settled keys](a-split-unsettles-every-key.md) | fixed |
 | [After etcd is recovered onto one member, a node that restarts opens no disk](etcd-on-one-member-is-never-used.md) | fixed |
 | [Behind nginx, one paused node stops all clients for a minute](nginx-holds-everybody-for-a-paused-node.md) | fixed |
-| [One voter that missed a vote makes a put wait for a second](one-voter-makes-a-put-wait-a-second.md) | fixed |
+| [One voter that missed a vote makes a put wait for a second](one-voter-makes-a-put-wait-a-second.md) | **partly fixed** |
 | [Puts fail while a nearly full disk is away, though the other two have room](puts-fail-while-a-nearly-full-disk-is-away.md) | fixed |
 | [Short ranged gets make the memory cache take many times `cache_size`](ranged-gets-overfill-the-memory-cache.md) | fixed |
-| [A replaced machine takes its name back while its successor is away](a-replaced-machine-takes-its-name-back.md) | **open** |
+| [A replaced machine takes its name back while its successor is away](a-replaced-machine-takes-its-name-back.md) | fixed |
 | [Bad sectors in free space keep a disk from opening after a crash](a-scratch-in-free-space-closes-the-disk.md) | fixed |
 | [A running node whose disk has died counts against the majority](an-emptied-node-counts-as-away.md) | fixed |
-| [A new cluster does not serve if `first_nodes` is half of the listed nodes or fewer](too-few-first-nodes.md) | **open** |
-| [Through nginx, an upload that outlasts its link gets 403](a-slow-upload-through-nginx-outlives-its-signature.md) | **open** |
+| [Through nginx, an upload that outlasts its link gets 403](a-slow-upload-through-nginx-outlives-its-signature.md) | fixed |
+| [A new cluster does not serve if `first_nodes` is half of the listed nodes or fewer](too-few-first-nodes.md) | fixed |
 | [A bad leaf that is only read ahead is not rewritten](a-bad-leaf-that-is-read-ahead-is-not-rewritten.md) | fixed |
 | [One weak sector stops garbage collection, and so all writes](a-weak-sector-stops-garbage-collection.md) | fixed |
 | [An idle drive that fails only writes passes for a copy](an-idle-drive-that-fails-only-writes.md) | fixed |
 | [Only the controller's `status` has the registry's warnings](only-one-node-warns-of-the-registry.md) | fixed |
-| [A proxy passes for a member that etcd has lost](proxies-pass-for-lost-members-of-etcd.md) | **open** |
+| [A proxy passes for a member that etcd has lost](proxies-pass-for-lost-members-of-etcd.md) | fixed |
+| [An etcd that is full is said to be out of reach](a-full-etcd-is-called-unreachable.md) | fixed |
 | [Stray marks in the list of hosts make a second zone of one rack](stray-marks-make-a-second-zone.md) | fixed |
 | [Keys never settle if each pass meets a new epoch](a-new-epoch-voids-a-whole-pass.md) | fixed |
 | [A drained node whose drive is pulled counts as away](a-drained-node-with-no-drive-counts-as-away.md) | fixed |
-| [A delete by id starves on slow drives](a-delete-by-id-starves-on-slow-drives.md) | fixed |
+| [A delete by id starves on slow drives](a-delete-by-id-starves-on-slow-drives.md) | **partly fixed** |
 | [A clock that is behind keeps versions whose retention has ended](a-slow-clock-keeps-unlocked-versions.md) | fixed |
 | [A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy](a-backup-of-0-1-0-diverges.md) | **open** |
 | [A cluster with no controller reads as whole](a-cluster-without-a-controller-is-whole.md) | fixed |
@@ -308,6 +370,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [An object that is too long for one member's extents is acknowledged](an-object-is-too-long-for-one-member.md) | **partly fixed** |
 | [Each short outage of etcd starts `rebuild_after` anew](each-new-controller-starts-the-timer-anew.md) | fixed |
 | [No alert fires for objects that are damaged on every disk, or for a full etcd](no-alert-for-lost-objects.md) | fixed |
+| [No alert fires for disputed objects](disputes-raise-no-alert.md) | fixed |
 | [Requests within every stated limit are refused](ordinary-requests-are-refused.md) | fixed |
 | [`restore_folder.py` copies everything again on each run](restoring-a-folder-copies-again.md) | fixed |
 | [`safe-to-stop` approves beside a drive that has just hung](safe-to-stop-beside-a-hung-drive.md) | fixed |
@@ -317,35 +380,48 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`status` says to replace every disk on a full file system](status-says-to-replace-disks-on-a-full-file-system.md) | fixed |
 | [Ten faults of the console](ten-faults-of-the-console.md) | fixed |
 | [With two clocks in reach, a wrong one prolongs a maintenance](two-clocks-prolong-a-maintenance.md) | fixed |
+| [Below feature level 3, one clock that is ahead and one node away stop all puts](one-clock-stops-puts-in-the-upgrade.md) | **open** |
+| [A delete by id fails in a move within a node while a member is cut off](a-delete-by-id-fails-in-a-move-within-a-node.md) | **open** |
 | [A running node swaps a valid certificate for one with a broken chain](a-broken-chain-replaces-a-good-certificate.md) | **partly fixed** |
+| [A bucket that is named after the cluster's host stops requests by path](a-bucket-named-after-the-host-stops-requests.md) | **open** |
 | [A completion with too many chunks for one member is acknowledged](a-completion-has-too-many-chunks-for-one-member.md) | fixed |
-| [A lone survivor that crashes serves nothing, even with `--never-restored`](a-crashed-survivor-that-is-never-restored.md) | **open** |
-| [One node's hung `state_dir` fails versioned claims through the others](a-hung-state-dir-fails-versioned-claims.md) | **open** |
-| [A new lifecycle rule waits for another bucket's whole pass](a-new-rule-waits-for-another-pass.md) | **open** |
-| [A controller that keeps restarting puts off a rebuild](a-restarting-controller-puts-off-a-rebuild.md) | **open** |
-| [A rolling restart fails every put that spans the restarts of two of its members](a-rolling-restart-fails-long-puts.md) | **open** |
-| [A version outstays its rule while newer ones expire sooner](a-version-outstays-its-rule.md) | **open** |
-| [After a restart, blank drives in half of the nodes fail every request](blank-drives-in-half-of-the-nodes.md) | **open** |
-| [Disks seem full for some seconds after a node is killed](disks-seem-full-after-a-kill.md) | **open** |
-| [With one node away, failing conditional writes shut out aborts and completions](failing-conditions-shut-out-uploads.md) | **open** |
-| [Full disks refuse most deletes in a versioned bucket](full-disks-refuse-delete-markers.md) | **open** |
-| [Gets that have hung up keep old versions, which take room](hung-up-gets-hold-room.md) | **open** |
+| [A lone survivor that crashes serves nothing, even with `--never-restored`](a-crashed-survivor-that-is-never-restored.md) | fixed |
+| [A new lifecycle rule waits for another bucket's whole pass](a-new-rule-waits-for-another-pass.md) | fixed |
+| [One node's hung `state_dir` fails versioned claims through the others](a-hung-state-dir-fails-versioned-claims.md) | fixed |
+| [A version outstays its rule while newer ones expire sooner](a-version-outstays-its-rule.md) | fixed |
+| [After a restart, blank drives in half of the nodes fail every request](blank-drives-in-half-of-the-nodes.md) | fixed |
+| [A rolling restart fails every put that spans the restarts of two of its members](a-rolling-restart-fails-long-puts.md) | fixed |
+| [New buckets use up the headroom of full disks](buckets-fill-the-headroom.md) | fixed |
+| [A controller that keeps restarting puts off a rebuild](a-restarting-controller-puts-off-a-rebuild.md) | fixed |
+| [A rebuilt map brings back a maintenance that had ended](a-rebuilt-map-keeps-an-old-maintenance.md) | fixed |
+| [An idle node that reaches only the registry is not given up](an-idle-node-that-is-cut-off-stays.md) | fixed |
+| [Disks seem full for some seconds after a node is killed](disks-seem-full-after-a-kill.md) | **partly fixed** |
+| [With one node away, failing conditional writes shut out aborts and completions](failing-conditions-shut-out-uploads.md) | fixed |
+| [Full disks refuse most deletes in a versioned bucket](full-disks-refuse-delete-markers.md) | **partly fixed** |
+| [Deletes that hide nothing use up the room that is kept for markers](spare-markers-take-the-room-of-others.md) | fixed |
+| [On full disks, deletes with versioning fail while one node is away](markers-fail-with-a-node-away.md) | fixed |
+| [Above 88% full, a restart fails puts if any bucket has versioning](a-restart-refuses-puts-for-markers.md) | fixed |
+| [A copy whose client has hung up runs on, and its retry gets 507](a-hung-up-copy-holds-its-room.md) | fixed |
+| [A node takes a disk that it has not written to for one with room](an-unheard-disk-counts-as-having-room.md) | **open** |
+| [Gets that have hung up keep old versions, which take room](hung-up-gets-hold-room.md) | fixed |
 | [`safe-to-stop` makes no trial write during an upgrade](no-trial-write-during-an-upgrade.md) | fixed |
-| [One full disk refuses puts while the cluster is 85% full](one-full-disk-refuses-puts.md) | **open** |
+| [One full disk refuses puts while the cluster is 85% full](one-full-disk-refuses-puts.md) | fixed |
 | [`safe-to-stop` lets two of etcd's three members go](safe-to-stop-lets-two-members-of-etcd-go.md) | fixed |
 | [`settle-disputes` asks for no room](settling-disputes-overfills-disks.md) | fixed |
-| [Slow downloads make idle hard disks shed other large gets](slow-downloads-make-hard-disks-shed.md) | **open** |
-| [The flash cache does not serve objects whose parts are not multiples of 64 KiB](the-flash-cache-misses-odd-parts.md) | **open** |
+| [Slow downloads make idle hard disks shed other large gets](slow-downloads-make-hard-disks-shed.md) | fixed |
+| [The flash cache does not serve objects whose parts are not multiples of 64 KiB](the-flash-cache-misses-odd-parts.md) | fixed |
 | [`cairn_warnings` omits the warnings about a power cut](the-metric-omits-warnings-of-a-cold-start.md) | fixed |
-| [The only node left serves nothing if no client has used it, or after a clean restart](the-only-node-left-finds-no-bucket.md) | **open** |
+| [The only node left serves nothing if no client has used it, or after a clean restart](the-only-node-left-finds-no-bucket.md) | fixed |
 | [Waiting clients still hold up a start after a power cut](waiting-clients-still-hold-up-a-start.md) | **open** |
-| [Writes never settle while a member that is not marked as behind is away](writes-never-settle-beside-an-unmarked-member.md) | **open** |
+| [Writes never settle while a member that is not marked as behind is away](writes-never-settle-beside-an-unmarked-member.md) | fixed |
 
 ## Security
 
 | Bug | Status |
 |---|---|
 | [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | fixed |
+| [A bucket at its quota can fill the cluster with empty uploads](uploads-pass-the-quota.md) | open |
+| [Four small gaps in links and rights](small-gaps-in-rights.md) | open |
 | [A move by s5cmd copies one object and deletes another](a-plus-in-a-copys-source.md) | fixed |
 | [A key that creates and removes buckets makes the map grow without end](removed-buckets-add-up.md) | **partly fixed** |
 | [A console link reads another owner's object after its bucket's name is reused](a-console-link-outlives-its-bucket.md) | fixed |
@@ -376,6 +452,20 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [The oracle misses a lapsed put that a claim on another version has passed over](a-lapsed-put-is-passed-over-by-name.md) | fixed |
+| [The oracle takes an older mode for a record of a newer one](the-oracle-takes-an-older-mode-for-a-record.md) | fixed |
+| [The oracle misses the loss of a mode that was outdated first](the-oracle-misses-the-loss-of-an-outdated-mode.md) | fixed |
+| [The oracle misses rot between a start and an opening](the-oracle-misses-rot-between-a-start-and-an-opening.md) | fixed |
+| [The oracle forgets which member a failed put was waiting for](the-oracle-forgets-who-was-awaited.md) | fixed |
+| [The oracle counts on a drive that its cache masks](the-oracle-counts-on-a-drive-that-its-cache-masks.md) | fixed |
+| [The checker of versions does not finish one history](a-history-that-the-checker-cannot-finish.md) | **open** |
+| [The oracle fails a second try at a settled key that it never made](a-second-try-that-never-asks.md) | fixed |
+| [The oracle takes a salvaged delete marker for a value](a-salvaged-marker-counts-as-a-value.md) | fixed |
+| [The oracle counts a joining disk as a voter](a-joining-disk-counts-as-a-voter.md) | fixed |
+| [A test of the cluster's secret races with settling](a-test-of-the-secret-races-with-settling.md) | fixed |
+| [Two checks that had been made stricter failed sound runs](two-stricter-checks-fail-sound-runs.md) | fixed |
+| [A sweep ends a scene's upload before its race begins](a-sweep-ends-a-scenes-upload.md) | fixed |
+| [The simulator demands a feature level of which no record is left](a-level-is-demanded-after-every-record-is-lost.md) | fixed |
 | [The cluster's oracle lets pass more than the three limits allow](oracle-excuses.md) | **partly fixed** |
 | [The embedded registry cannot be opened again while a child process starts, and a test fails by chance](a-child-keeps-the-registrys-lock.md) | fixed |
 | [A small step of etcd's clock counts as a restart, and can fail a test by chance](a-step-of-the-clock-ends-a-run.md) | fixed |

@@ -31,4 +31,12 @@ None.
 
 It takes an operator's word. Admitting such disks unasked was weighed and not built: images of two histories look the same, and merging those can undo a later put.
 
-The fix to try is in `cluster/src/upkeep/disk/diverged.rs`: admit them unasked if the roll call is complete and all holders of each partition have equal entries. Keep the doubt, and record a branch. It needs a test that restores a real backup of 0.1.0.
+One fix was suggested, in `cluster/src/upkeep/disk/diverged.rs`: admit them unasked if the roll call is complete and all holders of each partition have equal entries, keep the doubt, and record a branch.
+**That is unsafe.** Equal entries show that the disks in reach agree, but say nothing of one that comes later:
+
+1. The branch would have a presumed timeline (`Timeline::presumed_up_to`). That has no digests and no openings for the epochs beyond the map that was rebuilt from.
+2. `Timeline::last_shared` counts an epoch as shared unless a digest, an opening or a skip shows otherwise.
+3. So a late disk whose own history parted in those epochs, with no skip, seems to share them. It is merged, its writes are ranked by epochs that both histories used, and an earlier put can undo a later one.
+
+Today the images stay closed in that run. The operator's word has the same gap, but it is the word that no such disk exists. Two readings of the code agree on this, and no test stages it.
+It is no proof that nothing can be done. A safe fix would mark presumed epochs in the map as shared with no later disk, which is a new format and rule. It needs a test that restores a real backup of 0.1.0.

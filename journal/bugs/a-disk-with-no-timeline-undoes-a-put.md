@@ -16,8 +16,19 @@ So if the disk alone has a write that wins by its epoch and loses by its counter
 **Cost.** Nothing on a request's path. A disk of 0.1.0 that was not stopped cleanly makes one more pass over its index when it first opens, with those look-ups. That was not timed.
 It can diverge for nothing, if it alone has a failed put from a slow clock, over a failed or long deleted one that a member still has.
 
+## When its peers are away
+
+Members that did not answer were not waited for, as in an upgrade all three may be waiting in the same way. The put was then undone after all.
+
+Now the disk stays closed while two members of a partition are unheard, unless both are lost. Meanwhile it answers the look-ups of others that wait (`upkeep/disk/waiting.rs`), so any two of three open.
+They ask with `LookUpAfter` and epoch zero, which 0.2.0 answers too. A new message would have to wait for level 3, which comes after the upgrade.
+
+The tests are `a_disk_with_no_timeline_undoes_no_put_if_it_opens_while_its_peers_are_away`, which was an expected failure, `two_disks_with_no_timeline_answer_each_other_and_open_without_the_third` and `a_disk_with_no_timeline_opens_once_its_peers_are_declared_lost`.
+
+It costs availability: such a disk that is alone serves no `possibly-stale` read, and hands nothing over, until an operator declares the others lost.
+
 ## What is left
 
-- Members that do not answer are not waited for, as in an upgrade all three may be waiting in the same way. `known_issue_a_disk_with_no_timeline_undoes_a_put_if_it_opens_while_its_peers_are_away`
 - With versioning the two puts are in different registers, and a look-up compares one. This was found by reading.
 - If the lost put came from a clock that was ahead, or the later one was conditional and so kept an old counter, the counters show nothing. [The proof](../disks-without-a-timeline.md#the-proof-for-the-run-of-that-test) covers the first.
+  `known_issue_a_disk_with_no_timeline_undoes_a_put_if_its_own_came_from_a_clock_that_was_ahead`

@@ -32,7 +32,10 @@ Its hand-over waits for every member, as their votes do. A key gives errors for 
 ## What is left
 
 If every `state_dir` goes back to before the disk left, and the disks do not, the rebuilt map takes it for a member that was never restored. It hands nothing over, and rounds spread its failed put.
-This was found by reading, and then staged. No fix was tried. One would have every member vet its writes after the roll call.
+This was found by reading, and then staged.
+
+One fix was tried and taken out: a rebuilt map had every member vet its writes, as a restored one does. Each then waited for the others to show their keys, so no roll call ended, and 29 scenes failed, this one among them.
+To let a hand-over ask members that are still vetting, in `seems_passed_over` alone, changed nothing. Left to try: have each disk note its partitions' seats, so that only a member which its peers saw leave must vet. That takes a new note.
 
 `known_issue_a_failed_put_appears_if_every_map_forgets_that_its_disk_has_left`
 

@@ -5,7 +5,7 @@ Kind: hang or crash. Status: fixed. Found by: a test on real processes.
 ## How it showed
 
 `an_attacked_node_grows_by_less_than_its_default_memory_for_clients` failed once on an overloaded machine: 2,000 downloads that were never read made the node grow by 1,048 MiB, where 1,024 are allowed.
-In some 250 repeats the most was about 810 MiB.
+In some 250 repeats the most was about 810 MiB. A later run on a busy machine had 593 MiB for the downloads, and 867 for the uploads.
 
 ## Cause
 

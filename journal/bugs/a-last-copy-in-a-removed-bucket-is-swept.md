@@ -15,12 +15,20 @@ That alone left the object on one disk, and a read missed it on 8 seeds of 8. So
 
 **Cost.** One more read of the registry for each page with objects of a removed bucket. A failed put or a missed delete can bring the bucket back as `NAME-recovered-ID`, if both other disks are lost, or catching up after a loss or a restore, when it is swept.
 
+## Once the two had caught up
+
+A round copies nothing of a removed bucket. So a disk that had filled a lost seat, or caught up after a restore, passed for a member that never had the put, and the third swept it away after all.
+
+To count each roll-back since the object was born [let a plain restart undo a removal](healed-restores-undo-a-removal.md), and was undone. It was a wrong guess that the map needs an epoch for each seat or removal.
+The round of such a disk sees the object at its source, and now judges it by the sweep's two rules before it may finish (`upkeep/anti_entropy/removed.rs`). So do the rounds of disks that join in a move.
+
+The tests are `the_third_keeps_that_put_if_the_other_two_go_back_at_once`, `…_are_replaced_in_turn` and `…_are_restored_in_turn`, which were expected failures.
+
+It costs such a round one look-up, or two in a move, for each object of a removed bucket that its source has yet to sweep. It fails, and is made again, while a member that is not given up does not answer. That was not timed.
+A new disk may never have heard the bucket's name, and then calls it `bucket-recovered-ID`.
+
 ## What is left
 
-A disk that has filled a lost seat copies nothing of a removed bucket, and afterwards passes for a member that never had the put. `known_issue_the_third_sweeps_that_put_away_if_the_other_two_are_replaced_in_turn`
-
-To go by the partition's last change of seats would undo a removal after one missed delete and one ordinary move. It needs an epoch for each seat in the map, which was not built.
-
-So does a restored disk that has caught up. `known_issue_the_third_sweeps_that_put_away_if_the_other_two_are_restored`
-
-To count each roll-back since the object was born mended that, but [let a plain restart undo a removal](healed-restores-undo-a-removal.md), and was undone.
+A member that is given up is not waited for. If it has the second copy, and the other has lost its own, the third sweeps the put away once both seats are filled. This was found by reading.
+`known_issue_the_third_sweeps_that_put_if_one_loses_its_copy_and_the_other_is_given_up` shows it.
+To revive the bucket then would undo a removal after one missed delete and one absence.

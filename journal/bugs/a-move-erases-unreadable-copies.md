@@ -29,7 +29,7 @@ Each has a test in `crates/sim/tests/cluster/unreadable_copies.rs`, which failed
 | the disk was lost | It hands over the rest, and nothing waits for it. But it is not formatted, and goes on trying. | `a_lost_disk_is_not_formatted_while_it_has_an_unreadable_copy` |
 | the registry was rebuilt | Its node answers the roll call once the members have all that it can read. | `a_rebuild_of_the_registry_neither_erases_an_unreadable_copy_nor_waits_for_it` |
 | the partition was in doubt | The same for `accept-survivors`. The members are given a record of the loss, so that they list the object. | `a_doubt_neither_erases_an_unreadable_copy_nor_waits_for_it` |
-| members without a quorum waited for the disk | It stays, and [they go on waiting](#what-is-left). | `members_without_a_quorum_do_not_have_an_unreadable_copy_erased` |
+| members without a quorum waited for the disk | It stays, and [they go on without it](#members-without-a-quorum). | `members_without_a_quorum_do_not_have_an_unreadable_copy_erased` |
 
 **The rest was sent without end.** One object of 60 MiB kept 200 MiB/s flowing. Now the disk remembers one piece that no disk had, and each pass looks only for that. It sends again when that turns up,
 or a member has changed or restarted. A lost disk does not even go through its index until then (`a_disk_does_not_send_again_what_it_can_read_of_a_copy_that_it_keeps`).
@@ -53,8 +53,17 @@ To have the disk drop the copy on two members' word was not tried, as that word 
 Only a value that some member listed was kept in this way. So a copy was still erased if a later put had replaced it and had no good copy left, or if an operator had accepted its loss while its disk was out of reach.
 Now [whatever a hand-over had to send, and could not read, stays](../keeping-what-could-not-be-sent.md). The tests are in `crates/sim/tests/cluster/unsent_copies.rs`.
 
+## Members without a quorum
+
+They waited for such a disk until it was declared lost, and their partition gave errors. They go by the map, which did not tell a disk that has handed over from one that has forgotten.
+From feature level 3, the disk records in which epoch its last complete pass began (`Map::record_remains`), and is not waited for.
+
+That is safe as the roll call is: the pass has given the members all that can be read, and the record of a loss for whatever else may have been acknowledged.
+The record stops counting when the seats change, a member is lost, any of the four disks opens again, or the registry is rebuilt. It costs one change of the map after each of those, and goes when the disk forgets the partition.
+
+The tests are `members_without_a_quorum_do_not_wait_for_a_disk_that_keeps_an_unreadable_copy` and `a_former_member_that_cannot_read_the_last_copy_ends_the_wait_and_uncovers_no_older_value`.
+
 ## What is left
 
-**Members without a quorum may wait for such a disk**, and their partition gives errors meanwhile. They go by the map, which does not tell a disk that has handed over from one that has forgotten.
-So does a roll call, if the rebuilt map does not know that the disk ever had the partition: it could be given a seat there while it has the old copy. That was read in the code, and not staged.
-`status` names the disk. To `declare-lost` it ends the wait, and erases no such copy. The test is `known_issue_members_without_a_quorum_wait_for_a_disk_that_keeps_an_unreadable_copy`.
+**A roll call may wait for such a disk**, if the rebuilt map does not know that the disk ever had the partition: it could be given a seat there while it has the old copy. `known_issue_a_rebuild_from_before_a_disks_seat_waits_for_its_unreadable_copy` shows it.
+`status` names the disk. To `declare-lost` it ends the wait, and erases no such copy.

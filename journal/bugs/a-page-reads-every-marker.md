@@ -6,10 +6,21 @@ Kind: error. Status: open. Found by: a tester of SDKs.
 
 **Cause.** A page ends only when it is full, or its range is over.
 
-**What a fix must do.** None was built. S3 may end a page early, even an empty one, and give a token. Three things stand in the way:
+**What failed.** S3 may end a page early, even an empty one, and give a token. Clients were tried against a mock that does so, and shows the folder's one object on the next page.
 
-- A marker within a common prefix means that the prefix has been listed. A page that stops in a folder of markers needs a token of a new form, which a node of 0.2.0 would refuse, and which ListObjects of version 1 cannot carry.
-- The token would name a deleted key, which readers of a public bucket may not learn. It would have to be encrypted.
-- A client that asks for one key to learn whether a folder exists may take an empty page for "no". That would trade an error for a wrong answer, so real clients must be tried first.
+| Client | Result |
+|---|---|
+| pyarrow's `get_file_info`, s3fs's `exists` | **The folder does not exist.** |
+| `s3cmd ls` | **It is empty**, with exit status 0. |
+| The listings of pyarrow, s3fs, obstore, MinIO's SDK, mc and the AWS CLI 1 | Right |
 
-**Test.** `known_issue_a_page_of_one_key_reads_all_the_markers_before_it`.
+That would trade an error for a wrong answer.
+
+**A second attempt was built, and undone** (commit 78336a4e). A listing that had taken a second and read 10,000 keys was answered `200`, and then with spaces until the page was whole. Behind 700,000 markers all those clients then gave the right answer.
+But a tester of that fix killed the node meanwhile. nginx could no longer try another, and two of JavaScript's SDKs miss a body that is cut short: their scripts ended with status 0 and no answer, in 4 runs of 4. That is worse than a timeout.
+
+## What is left
+
+All of it. `known_issue_a_page_of_one_key_reads_all_the_markers_before_it`
+
+A node cannot tell a client that will go on from one that will not, as both send the same request. So it must find a key or the range's end. To do that sooner takes an index of the current versions, which is a new format and a second write for each put.

@@ -30,4 +30,10 @@ One write of the map to each disk at a stop, for at most 3 s. The saved digests 
 ## What is left
 
 With five nodes, a tester of backups followed the guide under 600 deletes, and got 142 to 164 disputes in each of four runs. All had been deleted, and `settle-disputes delete` ended them.
-The cause is not proved. Probably the last image shows only the earlier images of its own partitions to be old, and with three nodes those are all. No fix has been tried, and there is no test.
+The registry is rebuilt from the last image's map. Where that image is of a member, the member is current and its floor stands. Where it is not, all three members can be older than the map.
+The floor then falls, and a value that only the earliest image has is disputed. Two scenes differ only in whether a fourth node is imaged first or last:
+`a_delete_during_a_backup_holds_if_the_last_image_is_of_one_of_its_members` and `known_issue_a_delete_during_a_backup_is_disputed_if_the_last_image_is_of_another_node`.
+
+No fix was built. It would drop a value on the word of a disk's own note of a floor, which holds only within one history (`cluster/src/recovery/floor_notes.rs`).
+Compare two runs. In one, A is imaged with an object, which is deleted, and B and C are imaged after the floor has passed it. In the other there is no delete: the floor rises, and B and C are imaged. All three then go back with their memory, and acknowledge
+the put under their old map, and A is imaged. The images are the same, and in the second A has the last copy of an acknowledged put. Nobody else has checked this argument.

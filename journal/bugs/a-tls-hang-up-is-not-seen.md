@@ -32,5 +32,4 @@ No further system call unless bytes are unread. nginx needs disk space for uploa
 An nginx that is made to end TLS does not pass a `close_notify` on: with 1.22, an abandoned delete removed a later put. Our file does not end TLS, and the manual says to end it elsewhere.
 That is [the known issue](an-abandoned-write-undoes-a-later-one.md#what-is-left) of a proxy that keeps its connection open. A node also misses a padded `close_notify` of TLS 1.3, if it lies behind a pipelined request and no FIN follows.
 
-A tester of the fixes for clients found the opposite mistake. In TLS 1.3 a record with two bytes of data looks just like an alert. If one ends the unread part of a pipelined request, the write before it gets 503 though its client waits: 12 of 20 did, and none without pipelining.
-Only decrypting all before it can tell, which needs a buffer that is charged to the connection. To ignore such records would lose writes again, whereas this gives only an error. It is not fixed, and has no test.
+This fix [took a short record for a hang-up](a-short-tls-record-is-taken-for-a-hang-up.md), which is mended.

@@ -29,12 +29,16 @@ any call has ever come to its process. If each of the node's partitions has two 
 That process stops instead, once its peers reach the newcomer and those members answer a probe. It makes the same check when it starts, or an init system could restart it so often that the original never found itself alone.
 The original's disks are then recorded as rolled back, since the copy has opened them, and catch up.
 
+From feature level 3, a disk that was recorded as blank is taken back when it returns to its node, if it still has seats and none is moving (`Map::may_readmit`).
+That is the way in which a lost disk already came back to a partition in doubt: it counts as rolled back and older than every floor, so what it lacks proves nothing, and it catches up.
+A draining disk is left out, since taking a disk back ends its drain. The cost is one audit of its index. The test is `a_disk_that_a_blank_clone_had_recorded_as_lost_is_taken_back`.
+
 ## What is left
 
 An original that is down, or that nobody can reach, cannot be told from a node that has restarted, and the copy takes its place. If calls have come to the copy, it is the node now and has the newer data,
 so the original stops and says why. Three things still go wrong. None has cost a write or a right answer when staged.
 
-- A disk that the copy lacks is recorded as lost. It hands over when it is back, and must then be replaced. No rule can tell this from a drive that was swapped while the node was down.
+- A disk that the copy lacks is recorded as lost. Wherever other disks can take its partitions, the rebuild begins at once. It then hands over when it is back, and must be replaced. No rule can tell this from a drive that was swapped while the node was down.
   The test is `known_issue_a_blank_clone_has_the_disk_of_a_node_that_is_down_recorded_as_lost`.
 - If no call has come to the copy, but some partition lacks two other sound members, the original still stops. The copy may have one of only two copies of a write, since it coordinates too.
   The test is `known_issue_a_node_gives_way_to_a_clone_that_came_first_while_a_partner_is_behind`.

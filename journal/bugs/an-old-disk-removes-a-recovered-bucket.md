@@ -50,7 +50,7 @@ takes a write after all, it was reopened, or one of those has opened again, or i
 
 **Cost.**
 
-- A disk that only missed the deletes and the removal looks the same. If it is away over a rebuild, the bucket comes back as `NAME-recovered-ID`, private and in doubt, and must be removed again.
+- A disk that only missed the deletes and the removal looks the same. If it was away over a rebuild, the bucket came back as `NAME-recovered-ID`. That has been [narrowed since](a-rebuild-brings-a-removed-bucket-back.md).
 - A disk flushes its vow beside its first write after it or a peer has opened, or the bucket was reopened. That write may wait for two flushes, which can put a slow disk on record as behind. It was not timed. A registry that is restored from before such a write must be rebuilt.
 - The map has one more set of ids, which after a rebuild doubles the room that removed buckets take. So it has [a new format](an-earlier-build-misreads-the-map.md).
 

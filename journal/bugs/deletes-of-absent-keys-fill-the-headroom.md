@@ -35,7 +35,9 @@ After a restart it then got no vote back. Four cures failed.
 - Rounds too stop short of the headroom. The room is then kept, but no round ends, so the vote stays away: again 24 of 24.
 
 So the trouble was that a disk had to have every tombstone to get its vote back. It cannot simply skip those of keys that it lacks. It would then count as complete, and as a survivor beside an old image it would let a deleted value return.
-Under `--never-restored` it now [gets its vote back and stays behind](../a-vote-for-a-full-disk.md), if neither other member has a mark. Test: `a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys`.
+It now [gets its vote back and stays behind](../a-vote-for-a-full-disk.md), if neither other member has a mark. Test: `a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys`.
+Where machines may be restored, it must have copied all but the tombstones of keys that it has no entry for. Even an old disk then gives the right value of every key: `a_full_disk_that_may_have_been_restored_gets_it_back_too_as_it_lacks_only_such_tombstones`.
+Like its twin, that scene frees the disk after its checks, as the disk stays behind until it has room: `known_issue_a_full_disk_stays_behind_after_many_deletes_of_absent_keys`.
 
 ### Deletes that free nothing
 
@@ -43,3 +45,4 @@ Deletes are promised to go on when disks are full. Those that take more room tha
 Each leaves one more entry until the next seal, which is the tombstone of an absent key or of a claim. A full disk has room for only so many, and no seal ends while a member is away.
 They were at first refused whoever had used the headroom, and [now have a share of their own](../room-at-85-percent.md#deletes-that-got-507).
 Without the limit this bug is back, which is worse. A claim that lay in its object's own entry would cure it for conditional deletes. That changes the index's format, and was not tried.
+So would [the room that is kept for markers](full-disks-refuse-delete-markers.md), if every object had it. That was not built: it would take up to a tenth of a disk of thumbnails for good, for tombstones that go at the next seal.

@@ -1,6 +1,6 @@
 # Health probes hide the restore of a young snapshot of etcd
 
-Kind: wrong answer. Status: open. Found by: the review of commit fa590a3d.
+Kind: wrong answer. Status: partly fixed. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
@@ -18,10 +18,18 @@ A tester of backups showed that this takes a healthy etcd for a restored one. On
 In 5 of 12 runs no disk then opened, and `trust-registry` was refused; before that commit, in 0 of 8. In etcd 3.4.23 the term in a read's header is that of the last entry that the member applied, and a snapshot does not set it: the members gave 2, 5 and 5.
 The wrong guess was that a linearizable read gives the present term.
 
-The commit is undone. It gave a total outage after ordinary faults, while the old bug takes a restore and an operator's false word.
+That commit was undone. It gave a total outage after ordinary faults, while the old bug takes a restore and an operator's false word.
 
 These were weighed, by reading, and not built: the ids of the cluster and its members, which a restore with the same flags repeats; padding the log with empty entries, which only takes more probes to undo;
 and etcd's count of probes, which each restart resets.
+
+## Fix
+
+The same check, with a term that can be believed. That of `Maintenance/Status` cannot: in 5 of 5 runs of the case above it was as old as a read's. The term in the answer to a write was right in all five, as the member must have applied that entry.
+It may answer just before it notes the term, so two writes go through one member, and the second counts. They put the run's key as it is, and are made only if a read's term suggests a restore. Only etcd 3.4.23 was tried.
+
+A tester of that fix showed that an equal term still passed if the restore had a new `--initial-cluster-token`. Its members then have new ids, and none counted as restarted. Now a member that is not on record does, as it cannot be the old term's leader.
+New ids alone are no sign, as members can be replaced one by one. The test is `a_process_is_new_if_its_member_has_restarted_or_has_a_new_id`, since three real members reach an equal term only by chance.
 
 ## Where else it was sought
 
@@ -29,13 +37,15 @@ Nothing else reads the Raft index. The embedded registry has no snapshots.
 
 ## Test
 
-`known_issue_health_probes_hide_the_restore_of_a_young_snapshot` (`cairn/tests/registry/etcd_faults.rs`).
+`health_probes_do_not_hide_the_restore_of_a_young_snapshot`, and for the fix that failed `a_member_that_has_caught_up_by_a_snapshot_does_not_pass_for_a_restored_one` (`cairn/tests/registry/etcd_faults.rs`).
+The former expected failure left the number of elections to chance, and so would now pass or fail by chance. Its two successors each fix that number.
 
 ## Cost
 
-None.
+Two more fields in the run's key, which an earlier release ignores and drops. Two writes to etcd for each node that suspects a restore.
 
 ## What is left
 
-All of it. It takes about as many probes as the old etcd had revisions, before a node looks.
-The fix to try is the same check with the term from `Maintenance/Status`. That is one member's own view, so it must first be tried on lagging and cut-off members of each supported etcd.
+The restored etcd may have had more elections than the old one, as well as the probes. A young etcd has had few, and members that start one by one without `--pre-vote` hold several.
+`known_issue_probes_and_elections_together_hide_the_restore_of_a_young_snapshot` shows it.
+The tester also showed that an equal term passes while one member is down. That member could be the old leader, cut off from this client alone.

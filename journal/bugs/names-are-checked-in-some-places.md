@@ -1,6 +1,6 @@
 # Empty keys and keys with a zero byte break listings and expiry
 
-Kind: wrong answer. Status: partly fixed. Found by: the review of commit fa590a3d.
+Kind: wrong answer. Status: fixed. Found by: the review of commit fa590a3d.
 
 **How it showed.** A batch delete of the empty key stored markers with no name, and 1,100 of them hid every real version from boto3's paginator. A listing of uploads from the key `a` skipped `a\0b`.
 An object with a zero byte in its key was promised a date in `x-amz-expiration`, and never expired once versioning was enabled.
@@ -17,9 +17,16 @@ No expiry is promised of an object that can get no marker. [Why so](../which-nam
 
 **Cost.** One comparison for each write, and no call. A key that ends with a zero byte, or has two in a row, can no longer be uploaded in parts. A stored empty key can be deleted only by its version id.
 
-## What is left
+## Delete markers
 
-While versioning is enabled, an older object with a zero byte in its key can get no delete marker. So it does not expire, and a plain delete gets 400. `cairn admin jobs` says so, and a delete of the version `null` removes it.
-`known_issue_a_key_with_a_zero_byte_can_get_no_delete_marker`.
+That fix left an older object with a zero byte in its key with no way to get a marker, so it did not expire, and a plain delete got 400. A zero ends the name in a version's key, and the versions of `a\0b` would have been taken for those of `a`.
 
-This fix [made a listing of uploads skip some](an-old-zero-key-hides-uploads.md), and [left paging from the empty key broken](a-page-ends-on-the-empty-key.md). Both are mended.
+From feature level 3 on, such a key has versions like any other, in the same format. An inverted position begins with a byte that UTF-8 lacks, so a name's range can leave out the longer names.
+They are still stored before it, and one cursor puts them in order for listings and expiry alike (`key/cursors.rs`). To allow only markers would have taken the same code and one more rule.
+
+**Test.** `any_range_of_names_gives_just_their_versions_in_order`, `a_name_with_a_zero_byte_has_versions_of_its_own_from_level_3_on`, and cases in `ordinary.py` and `versioning.py` that used to demand the 400.
+
+**Cost.** A scan of versions copies each name once or twice more, and searches it for a zero. A page that resumes within a name takes one more look in the index. It was not timed.
+Versioned writes would fail after some 45,000 rebuilds of the registry, where positions would begin with a byte of UTF-8.
+
+The first fix [made a listing of uploads skip some](an-old-zero-key-hides-uploads.md), and [left paging from the empty key broken](a-page-ends-on-the-empty-key.md). Both are mended.

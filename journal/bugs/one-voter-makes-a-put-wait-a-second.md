@@ -1,6 +1,6 @@
 # One voter that missed a vote makes a put wait for a second
 
-Kind: broken promise, and a test that failed now and then. Status: fixed. Found by: `no_request_through_the_other_nodes_fails_or_takes_a_second`; listed by the review of commit fa590a3d.
+Kind: broken promise, and a test that failed now and then. Status: partly fixed. Found by: `no_request_through_the_other_nodes_fails_or_takes_a_second`; listed by the review of commit fa590a3d.
 
 ## How it showed
 
@@ -38,6 +38,13 @@ Its body was run on other seeds. It fails so seldom that a copy with a limit of 
 
 Of the five slowest that are left, two met several faults in a row. Three still waited for their date, because two of the key's three disks had joined or reopened within that very second. No quorum can vouch for it then.
 With a limit of 750 ms, 2 of 3,000 further seeds had a slower request: 0.77 and 0.80 s.
+
+## What is left
+
+That last wait shows on every seed of `known_issue_a_put_waits_for_the_next_second_after_two_members_have_restarted`. Compare two runs, in each of which two voters have just opened and the key is dated in the present second.
+In one it was written a moment ago. In the other, wrong clocks gave it that date days ago, and a client has cached it since. The two voters hold the same bytes.
+Nor does it help that the third is up, and saw the second begin. In the second run the network may have held back that write's vote and commit to it, which the other two made a quorum without. Both then reach it a moment ago, just as in the first. So no voter knows that it was never behind.
+To share the date would give that client a false 304 in the second run, so both wait. The table above has the other ways out, and what each would cost.
 
 ## Cost
 

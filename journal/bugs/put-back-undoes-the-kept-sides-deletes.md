@@ -1,6 +1,6 @@
 # `put-back` undoes the kept side's deletes and undeletes
 
-Kind: lost data. Status: fixed, but for two cases. Found by: a tester of the operator's procedures.
+Kind: lost data. Status: fixed, but for one case. Found by: a tester of the operator's procedures.
 
 **How it showed.** The kept side deleted objects, and removed the delete markers of others. The diverged side touched none. `put-back`, with no flag, brought the objects and the markers back, and named no key.
 A lifecycle rule then destroyed the versions under those markers. Keys that only the kept side had overwritten were named as conflicts, with advice that would have destroyed the newer value.
@@ -18,9 +18,31 @@ They are now in `absent.jsonl`, and `put-back` names those that the cluster lack
 
 **Cost.** What the cluster has lost takes `--disputed` too. One more call for each run, and one for each key that has only a tombstone.
 
+## Keys that the kept side emptied
+
+If the diverged side wrote a key that the kept side emptied, its value was still put back, as the key looks like a new one. So was what an earlier run wrote and a client then deleted.
+The tombstone may be gone by then, and nothing else records the delete. So in the bucket that was exported, an empty key is now named and left, unless `--fill` or `--disputed` is given.
+
+The test is `put_back_does_not_fill_a_deleted_key_that_the_diverged_side_wrote_unasked`. The cost is that keys which are really new take that flag too, and the first test above now demands that.
+
+## Versions that an earlier run wrote
+
+A tester of that fix found that it covered only empty keys. A run wrote a version over a shared one, a client deleted it by id, and a second run with no flag made it current again and named nothing.
+Nothing records what a run has written, so the second sees what the first saw. That version now takes `--fill` too, or `--overwrite`. So with no flag nothing is written to the bucket that was exported.
+
+The test is `a_second_put_back_does_not_revive_a_deleted_version_unasked`. A second run with a flag, or into another bucket, still writes such a version again, as the manual says.
+
 ## What is left
 
-If the diverged side wrote a key that the kept side emptied, its value is put back, as the key looks like a new one. So is what an earlier run wrote and a client then deleted.
-The tombstone may be gone by then, and nothing else records the delete. `known_issue_put_back_fills_a_deleted_key_that_the_diverged_side_wrote` shows it.
-
 Deletes of the diverged side whose tombstones it had swept are not named. `known_issue_put_back_does_not_name_a_delete_whose_tombstone_is_gone` shows that, on an export from which it removes the tombstone.
+
+Each way to close the two gaps was held against the code, and none was built, as each needs a new format or request.
+
+| Gap | Way | What it lacks |
+|---|---|---|
+| A swept delete | Name the cluster's shared keys that the export lacks | An export does not say which partitions the disk held in full, so every key that it never had would be named as deleted. `put-back` can also only ask a node about a key that it names. |
+| A second run with a flag | Note each run in the export, or in the cluster | A new file or record, written before each put. The export may be read-only. |
+| | Look for the cluster's tombstone | A version that is put back gets a new id, which nothing ties to its line. And tombstones are swept. |
+
+With today's records the second gap cannot be closed. In one run nothing was put back. In the other a version was put back and deleted by id, and its tombstone was swept.
+The export and the key's versions are the same, and `--fill` must write in the first.

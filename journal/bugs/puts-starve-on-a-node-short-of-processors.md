@@ -1,6 +1,6 @@
 # Overloaded and short of processors, a node serves gets and almost no large puts
 
-Kind: hang or crash. Status: partly fixed. Found by: the independent check of the promises.
+Kind: hang or crash. Status: fixed. Found by: the independent check of the promises.
 
 ## How it showed
 
@@ -37,16 +37,24 @@ The scene on a pinned node, one run in each row, on a machine with over three ti
 | 4 | 0.36 | before | 18 (74) | 0 (72) | 307 |
 | 4 | 0.37 | **4 MiB a turn** | 46 (72) | 29 (77) | 4 |
 
-## What is left
+## Bodies that are read in vain
 
-On less than half a core such a node still serves only about half of what it did before the flood. With three loops it was 47%, and the scene asks for 50%.
+On less than half a core such a node still served only about half of what it did before the flood. With three loops it was 47%, and the scene asks for 50%.
 We suppose that the rest goes to the bodies of puts that are read and [then refused](overload-with-large-objects.md#cost), a thousand in that run.
 
-A model shows that this is enough to cause it: `known_issue_a_node_short_of_processors_spends_them_on_puts_that_it_then_refuses`, in `crates/cluster/src/tests/admission.rs`. It runs the real admission control in simulated time,
+A model shows that this is enough to cause it: `a_node_short_of_processors_spends_them_on_puts_that_it_goes_on_to_serve`, in `crates/cluster/src/tests/admission.rs`. It runs the real admission control in simulated time,
 and one processor takes in each body and sends each commit. A put that is still being taken in is in no queue, so far more are let in than the queue of commits then has room for.
 With 24 clients 960 puts are served. With 1,200 only 260 are, and 1,014 are refused after their bodies. The costs are chosen and not measured: over ten settings, the flood got 2 to 70% of the usual rate.
 
-No fix was tried. To count such puts from their start would let slow clients keep all others out.
+While the queue of commits has a limit, a large put now counts against new writes from its start (`policy/admission/promises.rs`). It counts for five or six seconds at most, and never toward the finding of an overload. So slow clients cannot begin any shedding, or keep it going while few commits wait.
+The model then serves 670 of 960. A first try counted such puts only while the queue itself was congested. The limit then lapsed whenever most of them were being taken in, the whole crowd came in, and commits timed out.
+
+On real processes, one run of each build side by side, on a machine with three times as much work as processors. The pinned node of the table above was not run again.
+
+| Objects | Served a second, before | After |
+|---|--:|--:|
+| 800 KiB | 90 of 175 | 137 of 169 |
+| 1 MiB | 53 of 41 | 74 of 46 |
 
 ## Test
 
@@ -56,7 +64,7 @@ In `a_node_whose_turns_are_rare_sends_its_puts_before_they_time_out`, 12 puts of
 
 ## Cost
 
-A node that is short of processors serves fewer gets, as puts now take their share. A connection with a backlog may keep its thread for 4 MiB, which is a few milliseconds.
+A node that is short of processors serves fewer gets, as puts now take their share. In an overload and for up to 10 s after it, clients that take seconds to send 1 MiB leave less room for other writes. A large put takes one more lock twice. A connection with a backlog may keep its thread for 4 MiB, which is a few milliseconds.
 In two runs each of the `throughput` example, on the busy machine, no rate or latency differed by more than the runs did among themselves.
 
 Attacked: by reading only, and it held. A turn that ends with bytes unsent either wakes its task, waits on the socket, or returns to a caller that calls again at once.

@@ -47,3 +47,8 @@ It stays open. The run that looks the same is now a scene: `an_acknowledged_put_
 
 The episode was played 20 times on real processes, and passed each time. Nine were watched. In four, a second node was paused for 1.2 s: three showed a mark, gone at the next look 3 s later.
 In one of the other five, on a loaded machine, a healthy node was marked at the last look before the kill. So the check can still meet this, most likely on a starved machine.
+
+### A third look
+
+The two scenes differ only in whether B flushed the put before it went back, and in what the coordinator answered before it died. Neither leaves a byte on A, B, C or the registry. So no rule of repair can tell them apart.
+Only a further durable record before each acknowledgement could, as in the table. That would be a second flush, or a call to the registry, in every write and first read while a member is behind. It was not built.

@@ -22,10 +22,19 @@ A write that finds no room waits for it, for up to 2 s, as soon as commits have 
 
 We played the scenario in simulated time, with disks that take 0.5, 1.5 or 2 s for each write and each flush. Before, 9 of the 12 last thousands of puts had no success. Now each has at least 40.
 
+## Disks that take over five seconds
+
+A commit could take 10 s. It waits for the batch in progress and then for its own, and for a third if a member is recorded as behind meanwhile. So on disks that take over five seconds for a batch most commits timed out,
+however few were let in, and were written all the same. We found no rule of admission that helps.
+
+A commit in a long queue is now waited for longer, by twice the longest wait that has lately ended in success, up to 25 s in all. Commits that hang succeed in nothing, and so extend nothing.
+With six seconds for a batch, a thousand puts used to have 22 served and 80 failed. The last four thousands now have 12 and 0, 156 and 60, 220 and 123, 216 and 45.
+
 ## What is left
 
-A commit may take 10 s. It waits for the batch in progress and then for its own, and for a third if a member is recorded as behind meanwhile. So on disks that take over five seconds for a batch most commits time out,
-however few are let in. With no success the node cannot tell that from commits that hang, and now and then lifts its limit. We found no rule of admission that helps. A longer timeout would not help the scenario, whose clients give up after 12 s.
+About a quarter of those that are let in still fail, some with `ServiceUnavailable`. To remember a long wait for longer cut the 228 failures to 106, but would keep a node's limit in force for twice as long, and was not kept. To wait longer in a short queue too changed nothing.
+
+No longer timeout helps the scenario, whose clients give up after 12 s.
 
 **So the scenario still fails where the host's disk is busy.** We timed the slowed requests. In each of 14 failed runs the longest flush took 6 to 38 s, since the host had taken 60 to 380 ms.
 These runs were on a machine with three to ten times as much work as processors:
@@ -41,10 +50,11 @@ The load varied. In the six pairs that ran side by side on the host's disk, thre
 
 In `crates/cluster/src/policy/admission/tests.rs`: `a_crowd_is_not_let_in_while_slow_disks_pause_between_two_batches`, `quick_commits_let_no_crowd_in_while_slow_disks_pause`,
 `a_commit_that_times_out_lets_no_crowd_in_while_slow_disks_pause` and `a_write_that_finds_no_room_soon_after_a_batch_waits_for_the_next`. `writers_whose_commits_hang_do_not_keep_a_later_writer_out` guards the other side.
-In `crates/cluster/src/tests/admission.rs`: `a_crowd_on_very_slow_disks_is_refused_in_part_and_served_throughout`, and for what is left `known_issue_a_crowd_times_out_on_disks_that_take_six_seconds_for_a_batch`.
+In `crates/cluster/src/tests/admission.rs`: `a_crowd_on_very_slow_disks_is_refused_in_part_and_served_throughout`, and `a_crowd_is_served_on_disks_that_take_six_seconds_for_a_batch`. For what is left, `known_issue_some_of_a_crowd_time_out_on_disks_that_take_six_seconds_for_a_batch`.
 
 ## Cost
 
 After an overload of its disks, a node refuses writes beyond the limit for up to 10 s. On disks that pause for over 0.2 s, a `SlowDown` may come up to 2 s late.
+A commit that hangs on an overloaded node may take 25 s to fail, where it took 10.
 
 Attacked: by reading only, and it held. The limit is kept only after a refusal, so a dead or hung disk cannot begin any shedding through this rule.

@@ -13,3 +13,6 @@ Kind: errors. Status: fixed. Found by: the review of commit fa590a3d, in the not
 **Test.** `status_says_why_a_survivor_with_a_damaged_record_serves_no_old_key`, in `crates/cairn/tests/operation/true_words.rs`, and one more assertion in `two_histories.rs` beside it.
 
 **Cost.** Each report walks the partitions that have unsettled entries.
+
+**Found later.** A tester of the operator's tools saw it also say that keys could be read from a lone survivor whose partitions were in doubt, as the line looked only at marks. It now counts those partitions.
+The test is `status_does_not_say_that_a_lone_member_in_doubt_can_be_read`.

@@ -54,7 +54,7 @@ enum Program {
     Verify(cairn_bench::VerifyArgs),
     /// Checks a node's configuration file, and prints every setting with the value that it would have
     CheckConfig(config::CheckConfigArgs),
-    /// Verifies a disk whose node is stopped, and can export its objects. Writes nothing to it
+    /// Verifies a disk that no node is serving, and can export its objects. Writes nothing to it
     CheckDisk(offline::CheckArgs),
 }
 

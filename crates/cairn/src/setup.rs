@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use cairn_map::registry::{Etcd, Registry};
-use cairn_map::{Change, REPLICAS};
+use cairn_map::{Change, Level, REPLICAS};
 
 use crate::authority::{self, Authority};
 use crate::config::{Config, Draft, Setting, revise};
@@ -31,7 +31,7 @@ physical machines, say so once. The cluster then starts by itself when most node
 
 const IS_NEVER_RESTORED: &str = "\
 This cluster is never restored: after a power cut it starts by itself when most nodes are back, and
-reads do not need etcd. Never put a machine or etcd back to a snapshot or a backup, or clients may get
+most reads do not need etcd. Never put a machine or etcd back to a snapshot or a backup, or clients may get
 old data and lose writes. Before you take a backup that you may restore, run:";
 
 #[derive(clap::Args)]
@@ -47,7 +47,7 @@ pub struct SetupArgs {
     // Off by default, as a restore could then bring old data back. Turn it on for physical machines.
     // See `journal/a-power-cut-needs-no-operator.md` for what it gains.
     /// Promise that no machine, and not etcd, is ever put back to a snapshot or a backup. After a
-    /// power cut the cluster then starts with most nodes, and reads do not need etcd
+    /// power cut the cluster then starts with most nodes, and most reads do not need etcd
     #[arg(long)]
     never_restored: bool,
     /// The paths of each node's disks. {name} stands for the node's name
@@ -97,7 +97,6 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     let out = std::path::absolute(&args.out)?;
     let shared = out.join("nodes");
     let (mut files, mut nodes, mut configs) = (Vec::new(), Vec::new(), Vec::new());
-    let mut changes = Vec::from_iter(args.never_restored.then_some(NEVER_RESTORED));
     let file_of = |machine: &Machine| shared.join(format!("{}.toml", machine.name));
     let (mut added, mut revised) = (Vec::new(), Vec::new());
     for machine in &machines {
@@ -129,11 +128,6 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             file.display()
         );
         nodes.push(ManifestNode::new(&config, "cairn", &file));
-        changes.push(Change::PutNode {
-            name: config.name.clone(),
-            zone: config.zone.clone(),
-            address: config.listen.advertised().to_string(),
-        });
         configs.push(config);
     }
     let config = configs.last().context("a cluster has nodes")?;
@@ -165,7 +159,10 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         let found = async {
             let etcd = config.registry.connect_to_etcd(None)?;
             check_metrics(&etcd, config).await?;
-            founding.carry_out(&etcd, &changes, config.data_path().max_level).await?;
+            let level = config.data_path().max_level;
+            let mut changes = Vec::from_iter(args.never_restored.then_some(NEVER_RESTORED));
+            changes.extend(enrolments(&configs, level));
+            founding.carry_out(&etcd, &changes, level).await?;
             etcd.warnings().iter().for_each(|warning| eprintln!("Warning: {warning}.\n"));
             anyhow::Ok(())
         };
@@ -193,6 +190,12 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     };
     println!("\n{choice}\n\n  cairn admin --cluster {out} never-restored {other}");
     Ok(())
+}
+
+fn enrolments(configs: &[Config], level: Level) -> Vec<Change> {
+    let node = |it: &Config| [it.name.clone(), it.zone.clone(), it.listen.advertised().to_string()];
+    let first_nodes = configs.iter().map(|it| it.upkeep().first_nodes).min().unwrap_or(0);
+    Change::founding(configs.iter().map(node).collect(), first_nodes, level)
 }
 
 /// Refuses a new zone whose name has taken in a comment, a separator, quotes or something unseen.

@@ -305,10 +305,10 @@ pub enum NameFault {
     /// No URL can name it, and no listing can go on from it.
     #[error("a key cannot be empty; delete one that is listed by its version id")]
     Empty,
-    /// A zero ends the name in a version's key, so its versions would sort before those of a shorter name.
+    /// A zero ends the name in a version's key, and earlier releases count on there being no other.
     #[error(
-        "a key with a zero byte cannot be written while versioning is enabled; choose another, or \
-         delete this one as the version `null`"
+        "below feature level 3, a key with a zero byte cannot be written while versioning is enabled; \
+         have the operator run `cairn admin raise-level`, or delete it as the version `null`"
     )]
     Unversionable,
     /// Two zeros follow the name in an upload's key, so its uploads would sort among those of a shorter name.

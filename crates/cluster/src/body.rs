@@ -18,7 +18,7 @@ use futures::{Stream, StreamExt, stream};
 use tokio::sync::oneshot;
 
 use crate::counters::Event;
-use crate::message::{Contents, LeaseId, Op, Refusal, Reply, Response, Window};
+use crate::message::{Contents, Lease, LeaseId, Op, Refusal, Reply, Response, Window};
 use crate::policy::{Cost, Share};
 use crate::retry::{Retries, Verdict};
 use crate::route::{Route, Seat};
@@ -131,8 +131,8 @@ impl Body {
     }
 
     /// Goes on from what the replica in `seat` has opened. Gives the metadata.
-    pub(crate) fn start(&mut self, route: Route, seat: Seat, contents: Contents) -> Bytes {
-        let Contents { lease, seeks, .. } = contents;
+    pub(crate) fn start(&mut self, route: Route, seat: Seat, mut contents: Contents) -> Bytes {
+        let (lease, seeks) = (contents.lease.take().map(Lease::take_over), contents.seeks);
         let metadata = self.accept(contents);
         self.source =
             lease.map(|lease| Box::new(Source::new(&self.node, route, seat, lease, self.unread())));
@@ -546,10 +546,6 @@ impl Body {
                         }
                     }
                 }
-                Ok(Reply::Opened(_, Some(Contents { lease: Some(lease), .. }))) => {
-                    self.node.release(&route, seat, lease);
-                    verdict.note(Refusal::Missing);
-                }
                 // Whatever it has, nobody is waiting for it to come back.
                 Err(_) if route.disks[seat].presence == Presence::GivenUp => {}
                 other => verdict.note(other.err().unwrap_or(Refusal::Missing)),
@@ -637,7 +633,9 @@ impl Source {
         while self.flights.len() < self.most_flights && !self.unasked.is_empty() {
             let range = self.node.config.first_window(&self.unasked);
             self.unasked.start = range.end;
-            let read = self.node.ask(&self.route, self.seat, Op::Read { lease: self.lease, range });
+            // A body is not polled while its client's socket is full.
+            let read =
+                self.node.ask_ahead(&self.route, self.seat, Op::Read { lease: self.lease, range });
             self.flights.push_back(MaybeDone::Future(read));
         }
         for flight in &mut self.flights {

@@ -14,10 +14,10 @@ use cairn_disk::Priority;
 use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::{Birth, Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version};
 
-use crate::extension::unpinned;
+use crate::extension::{lasting_attributes, origin, unpinned};
 use crate::key::Kind;
 use crate::message::{Answer, Question, Refusal};
-use crate::{Node, key};
+use crate::{Node, Position, key};
 
 const PAGE_ENTRIES: usize = 16;
 
@@ -172,14 +172,17 @@ pub(crate) fn is_scrap_of(scrap: Stat, value: Stat) -> bool {
 /// Whether `later` links the bytes of `earlier`, which may be a scrap. Its metadata is its own.
 ///
 /// Either it has been [given tags](is_retagged), or it is the same value written again above a
-/// partial write, which keeps every attribute and may add a pin.
+/// partial write, which keeps every attribute and may add its origin. If both have happened, that origin
+/// stands for its version.
 pub(crate) fn is_heir(later: Stat, earlier: Stat) -> bool {
+    let Some((new, old)) = later.object.zip(earlier.object) else { return false };
+    let (new, old) = (new.attributes, old.attributes);
+    let first = origin(&old).unwrap_or(Position::of(earlier.version));
+    let has_its_bytes = origin(&new).is_some_and(|it| it.is_on_one_put_with(first))
+        && lasting_attributes(new) == lasting_attributes(old);
     let is_rewrite = later.version.step > 0
         && later.version > earlier.version
-        && later
-            .object
-            .zip(earlier.object)
-            .is_some_and(|(a, b)| unpinned(a.attributes) == unpinned(b.attributes));
+        && (unpinned(new) == unpinned(old) || has_its_bytes);
     is_rewrite || is_retagged(later, earlier)
 }
 
@@ -190,7 +193,7 @@ pub(crate) fn is_heir(later: Stat, earlier: Stat) -> bool {
 pub(crate) fn is_retagged(later: Stat, earlier: Stat) -> bool {
     let untagged = |it: Stat| {
         let version = Version { step: 0, born: Birth::MIN, ..it.version };
-        Some((version, crate::lasting_attributes(it.object?.attributes)))
+        Some((version, lasting_attributes(it.object?.attributes)))
     };
     later.version.step > earlier.version.step
         && untagged(later).is_some_and(|it| Some(it) == untagged(earlier))

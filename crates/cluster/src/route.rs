@@ -2,7 +2,9 @@
 
 use std::ops::Deref;
 
-use cairn_map::{DiskId, Epoch, Landmark, Map, Member, Members, ModeChanges, REPLICAS, Versioning};
+use cairn_map::{
+    DiskId, Epoch, Landmark, Map, Member, Members, ModeChanges, PartitionId, REPLICAS, Versioning,
+};
 use cairn_store::Key;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -34,22 +36,35 @@ pub(crate) struct Route {
     /// The bucket's mode, which is the same throughout the partition's epoch.
     pub versioning: Versioning,
     pub mode_changes: ModeChanges,
+    /// A version from before this epoch may be on no member, and turn up yet: it has failed under another
+    /// mode, or was given up. So conditional writes stand above it, and no plain write is sent again from below.
+    pub unseen_before: Epoch,
 }
 
 impl Route {
     /// `None` for a local key, and before the first placement.
     pub fn of(map: &Map, key: &[u8]) -> Option<Self> {
-        let mut members = map.members(key::partition(map, key)?)?;
+        let mut route = Self::of_partition(map, key::partition(map, key)?)?;
+        let members = &mut route.members;
         members.doubt = members.doubt.filter(|&doubt| key::may_predate(map, key, doubt));
         let bucket = key::bucket_of(key).and_then(|id| map.bucket(id));
         if bucket.is_some_and(|it| it.in_doubt) {
             // Epochs of two histories cannot tell which of its versions came after the removal.
             members.doubt = Some(Epoch(u64::MAX));
         }
-        let (versioning, mode_changes) =
+        (route.versioning, route.mode_changes) =
             bucket.map(|it| (it.settings.versioning, it.mode_changes)).unwrap_or_default();
+        let accepted = route.versioning.has_versions().then(|| map.accepted_doubt(route.partition));
+        route.unseen_before = route.mode_changes.last.max(accepted.unwrap_or_default());
+        Some(route)
+    }
+
+    /// For a request that is about no key.
+    pub fn of_partition(map: &Map, id: PartitionId) -> Option<Self> {
+        let members = map.members(id)?;
+        let (versioning, mode_changes, unseen_before) = Default::default();
         let (landmark, map_epoch) = (map.landmark(members.basis), map.epoch());
-        Some(Self { members, map_epoch, landmark, versioning, mode_changes })
+        Some(Self { members, map_epoch, landmark, versioning, mode_changes, unseen_before })
     }
 
     /// The seats of the disks that are not lost.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{AddAssign, SubAssign};
 
 use cairn_map::BucketId;
-use cairn_store::{Appearance, Form};
+use cairn_store::{Appearance, Form, entry_bytes};
 use serde::{Deserialize, Serialize};
 
 use crate::extension::ObjectExtension;
@@ -33,6 +33,11 @@ impl Usage {
             Kind::Salvage | Kind::Spare | Kind::Scrap | Kind::PartScrap => Self::default(),
         }
     }
+}
+
+/// The room that a delete marker would take which covered `entry`, if that is an object.
+pub(crate) fn marker_bytes(key: &[u8], kind: Kind, entry: Appearance) -> u64 {
+    Usage::of(kind, entry).objects * entry_bytes(key)
 }
 
 impl AddAssign for Usage {

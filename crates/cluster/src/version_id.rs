@@ -66,6 +66,11 @@ impl Position {
         Self { epoch, counter, writer, step: step.try_into().unwrap_or(u32::MAX), nonce: 0 }
     }
 
+    /// Whether only steps, and so only conditional writes, lie between the two.
+    pub(crate) fn is_on_one_put_with(self, other: Self) -> bool {
+        (self.epoch, self.counter, self.writer) == (other.epoch, other.counter, other.writer)
+    }
+
     /// The lowest version of a null register that stands at this step.
     pub(crate) fn to_version(self) -> Version {
         let Self { epoch, counter, writer, step, nonce: _ } = self;

@@ -13,11 +13,18 @@ use crate::{DiskId, Epoch, PartitionId};
 /// A lost disk, or a copy of a disk: its id and a digest of the versions of its objects.
 pub type ImageId = (DiskId, u64);
 
+/// What stands for the unreadable copies that `disk` keeps of a partition which it has left.
+pub(crate) fn remains(disk: DiskId, id: PartitionId) -> ImageId {
+    // Any digest would do that no real image has. An empty one has zero.
+    (disk, !u64::from(id.0))
+}
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Acceptances {
     /// The last one of each partition, widened to cover those before it.
     pub last: OrdMap<PartitionId, Acceptance>,
-    /// When each image began its last complete hand-over that bore on a doubt.
+    /// When each image began its last complete hand-over that bore on a doubt, or that left only
+    /// [`remains`].
     pub handed_over: OrdMap<ImageId, Epoch>,
 }
 
@@ -42,6 +49,7 @@ impl Acceptances {
     }
 
     pub fn note_former_member(&mut self, id: PartitionId, disk: DiskId) {
+        self.handed_over.remove(&remains(disk, id));
         if let Some(acceptance) = self.last.get_mut(&id) {
             acceptance.absent.retain(|&it| it != disk);
         }

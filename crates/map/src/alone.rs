@@ -3,7 +3,7 @@
 //! Nothing is acknowledged or shown until each seat has it or is marked as behind. So a member that
 //! had no mark while it answered has every such write.
 
-use crate::{DiskId, Map, Member, Members, PartitionId, Rule};
+use crate::{Disk, DiskId, Epoch, Map, Member, Members, PartitionId, REPLICAS, Rule};
 
 impl Map {
     /// Whether the marks show that the member `disk` has every write of `id` that was acknowledged or
@@ -26,6 +26,29 @@ impl Map {
     pub fn may_settle(&self, members: &Members, holds: impl Fn(&Member) -> bool) -> bool {
         let is_on_each = members.disks.iter().all(|it| it.excused || holds(it));
         members.is_quorum(&holds) && (is_on_each || !self.obeys(Rule::SettlingNeedsEverySeat))
+    }
+
+    /// Whether the disks' catalogs can add no acknowledged change to this map, if it is from a registry
+    /// that is vouched for.
+    ///
+    /// A rebuild, or a restart that may have been a restore, takes the disks' votes. Each gives the map
+    /// its catalog before it votes again. That must be so on most nodes, or on all that have a disk left.
+    pub fn has_heard_the_catalogs(&self) -> bool {
+        let used = |node| self.disks_of(node).filter(|it| it.opened_at > Epoch(0));
+        let is_heard =
+            |node| used(node).next().is_none() || used(node).any(|it| self.votes_somewhere(it));
+        self.unheard().next().is_none()
+            && (self.is_majority(is_heard)
+                || self.node_ids().all(|node| is_heard(node) || used(node).all(Disk::is_lost)))
+    }
+
+    /// Whether `disk` is a member with a vote in some partition.
+    pub fn votes_somewhere(&self, disk: &Disk) -> bool {
+        let may_vote =
+            |&id: &_| !disk.unsynced.contains(id) || !self.obeys(Rule::UnsyncedDoNotVote);
+        let members = disk.partitions.iter().filter(may_vote).filter_map(|id| self.members(id));
+        let mut seated = members.flat_map(|it| it.disks.into_iter().take(REPLICAS));
+        seated.any(|member| member.disk == disk.id && member.votes)
     }
 
     /// Whether partition `id` has the same keys and the same epoch as in the `earlier` map.

@@ -75,6 +75,7 @@ impl Checksum {
             rebuild_skips: value,
             branches: table,
             maintenance: map,
+            released: set,
         }
         Self(sum.total.to_le_bytes())
     }

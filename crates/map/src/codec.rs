@@ -58,7 +58,11 @@ impl Map {
     /// As a snapshot.
     pub fn encode(&self) -> Bytes {
         // Growing a buffer of megabytes step by step would touch three times as much memory.
-        encode(self, self.partition_count() as usize * AMPLE_BYTES_PER_PARTITION)
+        let expected_bytes = self.partition_count() as usize * AMPLE_BYTES_PER_PARTITION;
+        match self.released.is_empty() {
+            true => encode(self, expected_bytes),
+            false => encode(&(self, &self.released), expected_bytes),
+        }
     }
 
     /// Fails if this build cannot read the format of `snapshot`.
@@ -71,7 +75,13 @@ impl Map {
         match split_format(snapshot)? {
             (Format::V7, body) => decode::<Map7>(body).map(Self::from),
             (Format::V9, body) => decode::<Map9>(body).map(Self::from),
-            (Format::V10, body) => decode(body),
+            (Format::V10, body) => match postcard::take_from_bytes::<Self>(body) {
+                Ok((map, [])) => Ok(map),
+                Ok((map, rest)) => Some(Self { released: decode(rest)?, ..map })
+                    .filter(|it| !it.released.is_empty())
+                    .ok_or(Undecodable::Corrupt),
+                Err(_) => Err(Undecodable::Corrupt),
+            },
         }
     }
 
@@ -172,6 +182,24 @@ mod tests {
             .with("a whole delta", delta.unwrap())
             .with("a leap", registry::leap(7))
             .check("map");
+    }
+
+    #[test]
+    fn a_snapshot_says_which_disks_an_operator_has_given_up() {
+        let (mut map, disk) = (Map::new(ClusterId(7), (2, 3)), crate::DiskId(1));
+        let (name, zone, address, path) = Default::default();
+        let add = Change::AddDisk { node: crate::NodeId(1), path, capacity_bytes: 1 };
+        map.apply(&[Change::PutNode { name, zone, address }, add]).unwrap();
+        let opened_at = crate::Epoch(0);
+        let set = |presence| Change::SetPresence { disk, opened_at, presence };
+        let [up, given_up] = [crate::Presence::Up, crate::Presence::GivenUp].map(set);
+        let changes = [given_up.clone(), Change::ReleaseDisk { disk, opened_at }, up, given_up];
+        let is_released = changes.map(|change| {
+            map.apply(&[change]).unwrap();
+            assert_eq!(Map::decode(&map.encode()).as_ref(), Ok(&map));
+            map.is_released(map.seated(disk))
+        });
+        assert_eq!(is_released, [false, true, false, false]);
     }
 
     #[test]

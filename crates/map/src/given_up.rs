@@ -56,7 +56,12 @@ impl Map {
 
     /// Whether a write of partition `id` from that epoch is older than a doubt that has been accepted.
     pub fn precedes_accepted_doubt(&self, id: PartitionId, epoch: Epoch) -> bool {
-        self.acceptances.last.get(&id).is_some_and(|it| epoch < it.births.end)
+        epoch < self.accepted_doubt(id)
+    }
+
+    /// When the last doubt began that has been accepted in partition `id`. Zero if there was none.
+    pub fn accepted_doubt(&self, id: PartitionId) -> Epoch {
+        self.acceptances.last.get(&id).map_or(Epoch(0), |it| it.births.end)
     }
 
     pub(crate) fn note_acceptance(&mut self, id: PartitionId, doubt: Epoch) {

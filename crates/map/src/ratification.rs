@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskId, Epoch, Landmark, Map, NodeId, PartitionId, Refusal, Rule};
+use crate::{Change, DiskId, Epoch, Landmark, Level, Map, NodeId, PartitionId, Refusal, Rule};
 
 /// A node's part in ratifying.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,21 @@ pub enum VoterRole {
     Established,
     /// An operator declared all its disks lost, so it is not waited for.
     WrittenOff,
+    /// It has never started, and the cluster was founded to serve without it. From level 3.
+    Listed,
+}
+
+impl Change {
+    /// What puts the `nodes` of a new cluster in its first map, each by name, zone and address. They count
+    /// from the start, unless the `first_nodes` that are to serve would then be no majority.
+    pub fn founding(nodes: Vec<[String; 3]>, first_nodes: usize, level: Level) -> Vec<Self> {
+        let all_count = first_nodes > nodes.len() / 2 || level < Level::THIRD;
+        let add = |[name, zone, address]: [String; 3]| match all_count {
+            true => Self::PutNode { name, zone, address },
+            false => Self::ListNode { name, zone, address },
+        };
+        nodes.into_iter().map(add).collect()
+    }
 }
 
 impl Map {

@@ -154,6 +154,18 @@ fn known_issue_a_disk_that_went_furthest_and_missed_two_rebuilds_diverges() {
     assert_eq!(admitted_by(map, [(&now, 0), (&away, 0)]), [true; 2], "it has diverged");
 }
 
+/// The run that looks like the last. The first rebuild admitted a second history, after its map was saved.
+#[test]
+fn a_disk_that_went_furthest_diverges_if_the_first_rebuild_went_on_with_another_history() {
+    let copy = History::new();
+    let admitted = copy.clone().steps(2);
+    let (away, restored) = (admitted.clone().steps(3), admitted.part(1).open(2));
+    let (saved, now) = (copy.clone().rebuilt(&[&admitted]), copy.rebuilt(&[&admitted, &restored]));
+    assert_eq!(admitted_by(now.1.clone(), [(&away, 0)]), [false]);
+    let map = saved.1.rebuilt(Epoch(0)).with_roll_call(&[], &[]);
+    assert_eq!(admitted_by(map, [(&now, 0), (&away, 0)]), [true, false]);
+}
+
 /// The rebuilt history has writes of both, so neither is simply its past.
 #[test]
 fn that_does_not_go_for_two_histories_that_it_admitted_side_by_side() {

@@ -99,6 +99,12 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn it_takes_32_addresses_to_hold_every_handshake() {
+        assert!(filled_by(|nth| (nth % 31) as u8).has_room());
+        assert!(!filled_by(|nth| (nth % 32) as u8).has_room());
+    }
+
+    #[tokio::test]
     async fn many_peers_that_dial_at_once_wait_for_each_other() {
         assert!(!filled_by(|nth| (nth / 2) as u8).has_room());
     }

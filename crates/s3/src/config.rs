@@ -1,5 +1,6 @@
 //! The front door's settings.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,9 @@ pub struct Config {
     /// Whether presigned URLs may use Signature Version 2, as the AWS CLI 1 and boto3 do unless
     /// told otherwise. Nothing else may ever use it.
     pub presigned_v2: bool,
+    /// The addresses of proxies that hold an upload back until it is whole, and say in `X-Forwarded-Age`
+    /// for how long. From anybody else that header could revive an expired link.
+    pub buffering_proxies: Vec<IpAddr>,
     /// A connection beyond this many takes the place of one that keeps the node waiting.
     pub max_connections: u32,
     /// The same for the connections of one address.
@@ -46,6 +50,7 @@ impl Default for Config {
             region: "us-east-1".into(),
             domain: None,
             presigned_v2: true,
+            buffering_proxies: Vec::new(),
             max_connections: 8192,
             max_connections_per_address: 6144,
             client_memory_mib: 1024,

@@ -3,9 +3,9 @@
 //! Clients give up on an answer that has not begun within about a minute. So, like Amazon's S3, we
 //! then say `200` and send spaces until there is a result to put after them.
 //!
-//! A client that takes a failed copy for a success may go on to delete the source, and some take any
-//! whole XML with `200` for one. So a late error's XML is left open. Its HTTP body is ended all the
-//! same: at a cut connection, AWS CLI 2 exits with 0 and JavaScript's SDK 2 hangs.
+//! A client that takes a failed copy for a success may go on to delete the source, and each kind looks
+//! for another sign of failure. So a late error has them all. It is whole both as XML and as HTTP: s3fs
+//! takes XML that it cannot parse for no error, and at a cut connection AWS CLI 2 exits with 0.
 //!
 //! The answer declares its length, and is filled up to that with spaces. Chunks would end at any hop
 //! that speaks HTTP/1.0, beyond which this node's crash would look like the body's end. A length
@@ -33,10 +33,10 @@ const ANSWER_BYTES: usize = 8 << 10;
 /// What is kept of that for the result or the error, whose message is cut at 1 KiB.
 const ENDING_BYTES: usize = 4 << 10;
 
-/// In place of `</Error>`. Clients built on Apache Arrow's `object_store` see a failure only by
-/// the word `InternalError`.
-const END_OF_LATE_ERROR: &str =
-    "<Note>The status 200 was sent before this error, as with an InternalError.</Note>";
+/// In place of `</Error>`. Clients built on Apache Arrow's `object_store` see a failure only by the word
+/// `InternalError`. mc takes any element for a result, unless it has a date that cannot be parsed.
+const END_OF_LATE_ERROR: &str = "<Note>The status 200 was sent before this error, as with an \
+    InternalError.</Note><LastModified>never, as the copy has failed</LastModified></Error>";
 
 /// The answer that `work` gives, which is never silent for longer than `pause`. If its head has
 /// gone ahead, `late` gives the XML of the result or the error to follow it.
@@ -102,5 +102,19 @@ mod tests {
             let result = format!("{:>width$}", "<Result/>");
             assert_eq!(pieces.concat(), [DECLARATION, result.as_bytes()].concat());
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the answer names no version")]
+    async fn known_issue_an_early_answer_names_no_version() {
+        const VERSION: &str = "x-amz-version-id";
+        let work = tokio::time::sleep(Duration::from_secs(11)).map(|()| {
+            let mut response = HttpResponse::new(Body::empty());
+            response.headers_mut().insert(VERSION, 1.into());
+            response
+        });
+        let late = |_| Ok(Bytes::new());
+        let response = keep_waiting(work.boxed(), Duration::from_secs(10), late).await;
+        assert!(response.headers().contains_key(VERSION), "the answer names no version");
     }
 }

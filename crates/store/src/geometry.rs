@@ -14,7 +14,7 @@ const CHUNKS_AN_EXTENT: u32 = 32;
 /// One copy of the superblock. An area has two.
 pub const COPY_BYTES: usize = 4096;
 pub const AREA_BYTES: usize = 2 * COPY_BYTES;
-/// The room of one copy before it is unused.
+/// The room of one copy before it has only the [trial](crate::recovery::blank) of a blank drive.
 pub const SIGNPOST_OFFSET: u64 = (AREA_BYTES + COPY_BYTES) as u64;
 pub const FIRST_EXTENT_OFFSET: u64 = 2 * AREA_BYTES as u64;
 /// What of a disk is not extents.

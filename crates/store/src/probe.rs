@@ -67,10 +67,9 @@ impl<'a> Probe<'a> {
         self.bad_sectors.range(range).next().is_some()
     }
 
-    /// One attempt.
-    pub async fn read(&mut self, offset: u64, len: usize) -> Result<Bytes, IoError> {
+    /// Has the device carry out one command.
+    pub async fn run(&mut self, command: Command) -> Result<Bytes, IoError> {
         self.next_io += 1;
-        let command = Command::Read { offset, len };
         let io = Io {
             id: IoId(self.next_io),
             command,
@@ -78,8 +77,12 @@ impl<'a> Probe<'a> {
             activity: Activity::Index,
         };
         self.device.submit(io, &self.sink);
-        let completion = self.completions.next().await;
-        let bytes = completion.expect("the sink lives as long as the probe").result?;
+        self.completions.next().await.expect("the sink lives as long as the probe").result
+    }
+
+    /// One attempt.
+    pub async fn read(&mut self, offset: u64, len: usize) -> Result<Bytes, IoError> {
+        let bytes = self.run(Command::Read { offset, len }).await?;
         let answer = checksum(&bytes);
         if self.answers.insert((offset, len), answer).is_some_and(|before| before != answer) {
             self.misread_at = Some(offset);

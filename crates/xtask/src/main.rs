@@ -127,8 +127,14 @@ fn lint() -> Result<()> {
     let folder = repository().join("crates/cairn/tests/s3");
     run(Command::new(&mypy).args(options).args(typed).current_dir(folder))?;
     // The older files of the audit, which these import, have no annotations.
-    let typed =
-        ["--follow-imports=skip", "versions.py", "versions_doctored.py", "versions_judge.py"];
+    let typed = [
+        "--follow-imports=skip",
+        "switches.py",
+        "switches_judge.py",
+        "versions.py",
+        "versions_doctored.py",
+        "versions_judge.py",
+    ];
     run(Command::new(mypy).args(options).args(typed).current_dir(repository().join("audit")))?;
     run(sdk::eslint()?.args(["--max-warnings", "0", "crates/cairn/src"]))?;
     // In a folder of its own, so that it need not wait for another build.

@@ -17,6 +17,7 @@ const NOT_QUICK: &[&str] = &[
     "every_move_ends_",
     // Each looks for a rare event among its seeds.
     "storms_across_a_fork_",
+    "an_access_takes_a_third_of_",
     "a_backup_that_outlasts_",
     "a_holder_that_is_cut_off_between_two_looks_",
     "a_disk_that_was_formatted_since_cannot_deny_",

@@ -143,7 +143,7 @@ pub enum Command {
     EndMaintenance(Nodes),
     /// Rebuilds what silent disks held, without waiting any longer. They are trusted if they return
     GiveUp(Target),
-    /// Gives up the contents of disks for ever
+    /// Stops waiting for disks for ever, and gives up any write that only they have
     DeclareLost(Target),
     /// Removes empty disks, or a node with nothing on it, from the cluster
     Forget(Target),
@@ -169,7 +169,7 @@ pub enum Command {
     /// Says that the registry has only restarted, so that nodes which went down with it stop waiting
     TrustRegistry,
     /// Says whether machines and etcd are never put back to a snapshot or a backup. If so, the cluster
-    /// starts by itself after a power cut, and reads do not need etcd
+    /// starts by itself after a power cut, and most reads do not need etcd
     NeverRestored {
         /// true or false
         #[arg(action = clap::ArgAction::Set)]

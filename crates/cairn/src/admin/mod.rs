@@ -190,5 +190,5 @@ async fn command(State(daemon): Shared, Json(given): Json<Value>) -> Answer<Json
     let sender = Sender::current().expect("each connection has one");
     let done = tokio::spawn(sender.scope(async move { commands::execute(&daemon, command).await }));
     let done = done.await.map_err(|error| unavailable(error.into()))?;
-    done.map(Json).map_err(|error| (StatusCode::CONFLICT, format!("{error:#}\n")))
+    done.map(Json).map_err(|error| (commands::status_of(&error), format!("{error:#}\n")))
 }

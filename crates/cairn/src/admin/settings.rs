@@ -41,7 +41,8 @@ pub(super) fn lost_rules_warning(map: &Map) -> Option<String> {
     (!names.is_empty()).then(|| {
         format!(
             "a restore has lost the lifecycle rules of {names}, so no unfinished upload expires \
-             there; run `cairn admin restore-settings`, or put or delete the rules"
+             there; put or delete the rules, or run `cairn admin restore-settings` if you have not \
+             yet. That ends this only if its file has rules for them"
         )
     })
 }
@@ -56,7 +57,10 @@ async fn save(daemon: &Daemon) -> Result<SavedSettings> {
 async fn restore(daemon: &Daemon, saved: SavedSettings) -> Result<Restored> {
     let host = daemon.host()?;
     let map = host.node().refresh().await?;
-    ensure!(saved.cluster == map.cluster(), "these settings were saved from another cluster");
+    ensure!(
+        saved.cluster == map.cluster(),
+        "these settings were saved from another cluster; name the file of this one's backup"
+    );
     // Any disk may know of a later revocation.
     ensure!(
         map.unheard().next().is_none(),

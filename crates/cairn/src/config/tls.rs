@@ -34,8 +34,11 @@ impl TlsSettings {
 
     /// Reads the files.
     pub fn identity(&self) -> Result<CertifiedKey> {
-        let chain = CertificateDer::pem_file_iter(&self.certificate_file)
-            .and_then(Iterator::collect)
+        let text = std::fs::read(&self.certificate_file).context("`tls.certificate_file`")?;
+        // Where files were joined, one may lack its last newline, or begin with a byte order mark.
+        let text = String::from_utf8_lossy(&text).replace("-----BEGIN", "\n-----BEGIN");
+        let chain = CertificateDer::pem_slice_iter(text.as_bytes())
+            .collect::<Result<_, _>>()
             .context("`tls.certificate_file`")?;
         let key = secrets::read_private(&self.key_file).context("`tls.key_file`")?;
         // The parser's own error may quote a line of the key.

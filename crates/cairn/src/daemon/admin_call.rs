@@ -129,7 +129,10 @@ impl Daemon {
         };
         match admin_call {
             AdminCall::Disks => {}
-            AdminCall::OpenMissingDisks => self.open_missing_disks().await,
+            AdminCall::OpenMissingDisks => {
+                self.open_missing_disks().await;
+                return Ok(to_value(self.probed_disks().await?)?);
+            }
             AdminCall::ExerciseDisks => {
                 return Ok(to_value(self.host()?.exercise_disks(TRIAL_TIMEOUT).await)?);
             }

@@ -88,6 +88,11 @@ impl Certificate {
         {
             bail!("the one in `tls.certificate_file` {flaw}");
         }
+        if let Some(at) =
+            new.cert.iter().position(|it| yasna::parse_der(it, |it| it.read_der()).is_err())
+        {
+            bail!("certificate {} in `tls.certificate_file` is damaged", at + 1);
+        }
         if let Some(flaw) = self.break_in(&new.cert) {
             bail!("the one in `tls.certificate_file` {flaw}");
         }

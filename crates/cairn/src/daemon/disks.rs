@@ -1,13 +1,13 @@
 //! Opening the configured disks. What is on them is for the cluster's logic to judge.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use cairn_cluster::{DiskSpec, DiskState, Format, Host};
-use cairn_disk::{Device, Disk, Options, Usage};
+use cairn_disk::{Device, Disk, OpenError, Options, Usage};
 use cairn_store::Stats;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -23,6 +23,10 @@ use crate::config::Config;
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 const LOOK_FOR_MISSING_EVERY: Duration = Duration::from_secs(2);
+const IS_DENIED: &str = "cannot be opened for writing. Mend that, or put a writable copy of it at that \
+    path. To give up what it has, take it out of `disks` in the node's configuration";
+const WRITES_HANG: &str =
+    "can be read, but its writes hang. Restart that node, which then hands it over without writing";
 
 #[derive(Default)]
 pub struct Devices {
@@ -31,6 +35,8 @@ pub struct Devices {
     by_path: Mutex<BTreeMap<PathBuf, Result<Weak<Disk>, String>>>,
     /// The last opening of each path that was given up. Until it ends, it holds a thread.
     hung: Mutex<BTreeMap<PathBuf, AbortHandle>>,
+    /// The configured paths whose last opening was [denied](cairn_disk::OpenError::is_denial).
+    denied: Mutex<BTreeSet<PathBuf>>,
     /// Why the configuration file did not load when missing drives were last to be looked for.
     config_error: Mutex<Option<String>>,
     /// Shared by an operator's commands, which must not find a path taken by a retry.
@@ -54,6 +60,9 @@ pub struct LocalDisk {
     /// How many disputed objects it has in each partition that has any.
     #[serde(default)]
     pub disputes: Vec<(cairn_map::PartitionId, u64)>,
+    /// What to do about it, if it may be readable and yet hands nothing over.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub withheld: Option<String>,
 }
 
 impl Daemon {
@@ -86,6 +95,7 @@ impl Daemon {
         let config = Config::load(&self.config_path);
         *self.devices.config_error.lock() = config.as_ref().err().map(|it| format!("{it:#}"));
         let (Ok(host), Ok(config)) = (self.host(), config) else { return };
+        self.devices.denied.lock().retain(|path| config.disks.contains(path));
         let listed = config.disks.iter().filter(|path| missing.contains_key(*path));
         let opened = join_all(listed.map(|path| self.open(path, Format::Never))).await;
         opened.into_iter().flatten().for_each(|spec| host.add_disk(spec));
@@ -108,11 +118,17 @@ impl Daemon {
             if let (Format::Anything, Some(size_bytes)) = (format, options.create_bytes) {
                 lengthen(&owned, size_bytes);
             }
-            cairn_disk::open(&owned, &options).map_err(|error| error.to_string())
+            cairn_disk::open(&owned, &options)
         });
         let task = opening.abort_handle();
         let opened = match timeout(OPEN_TIMEOUT, opening).await {
-            Ok(Ok(opened)) => opened,
+            Ok(Ok(opened)) => {
+                match opened.as_ref().is_err_and(OpenError::is_denial) {
+                    true => self.devices.denied.lock().insert(path.into()),
+                    false => self.devices.denied.lock().remove(path),
+                };
+                opened.map_err(|error| error.to_string())
+            }
             _ => {
                 self.devices.hung.lock().insert(path.into(), task);
                 Err(format!("opening the disk {} hangs; check its drive", path.display()))
@@ -195,6 +211,21 @@ impl Daemon {
         }
     }
 
+    /// The same as [`local_disks`](Self::local_disks), after a read of each drive that hangs.
+    pub(super) async fn probed_disks(&self) -> Result<Vec<LocalDisk>> {
+        let (host, mut disks) = (self.host()?, self.local_disks()?);
+        let states: BTreeMap<_, _> = host.disks().into_iter().collect();
+        let probe = async |disk: &mut LocalDisk| {
+            if let Some(&DiskState::Serving(id)) = states.get(&*disk.path.to_string_lossy())
+                && host.hangs_only_on_writes(id).await
+            {
+                disk.withheld = Some(WRITES_HANG.into());
+            }
+        };
+        join_all(disks.iter_mut().map(probe)).await;
+        Ok(disks)
+    }
+
     pub fn local_disks(&self) -> Result<Vec<LocalDisk>> {
         let host = self.host()?;
         let states: BTreeMap<_, _> = host.disks().into_iter().collect();
@@ -207,13 +238,14 @@ impl Daemon {
             let state = states.get(&*path.to_string_lossy()).unwrap_or(&DiskState::Opening);
             let (stats, fault) = match *state {
                 DiskState::Serving(id) => {
-                    (host.replica(id).map(|replica| replica.store.stats()), host.drive_fault(id))
+                    (host.replica(id).map(|replica| replica.stats()), host.drive_fault(id))
                 }
                 _ => (None, None),
             };
             let disputes =
                 if let DiskState::Serving(id) = *state { host.disputes_on(id) } else { None };
             LocalDisk {
+                withheld: self.devices.denied.lock().contains(&path).then(|| IS_DENIED.into()),
                 path,
                 disputes: disputes.into_iter().flatten().collect(),
                 usage: device.as_ref().ok().and_then(|device| device.upgrade()?.usage()),

@@ -75,7 +75,7 @@ pub struct DevArgs {
     // Off by default, as a restore could then bring old data back. Give it to try what production may
     // use. See `journal/a-power-cut-needs-no-operator.md` for what it gains.
     /// Promise that the folder, or a part of it, is never put back to an earlier state. The cluster
-    /// then starts with most nodes, and reads do not need the registry
+    /// then starts with most nodes, and most reads do not need the registry
     #[arg(long)]
     never_restored: bool,
     /// Set anything else in each node's configuration, such as cluster.rebuild_after=10s

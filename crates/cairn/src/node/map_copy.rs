@@ -10,15 +10,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cairn_cluster::{DiskSpec, Host, key, read_label};
+use cairn_cluster::{DiskSpec, Host, Overlay, key, read_label};
 use cairn_disk::Priority;
 use cairn_map::Map;
 use cairn_map::registry::{self, Position, Registry, Snapshot};
 use cairn_store::{Block, Handle, Header, Key, Span, Start, Version};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-
-use crate::offline::Overlay;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A copy is replaced at most so often, as the map of a large cluster takes megabytes. But it is at once

@@ -30,7 +30,8 @@ pub fn save(args: &AdminArgs, client: &AdminClient, file: &Path) -> Result<()> {
 
 pub fn restore(args: &AdminArgs, client: &AdminClient, file: &Path) -> Result<()> {
     let SavedSettings { cluster, items } = read_private_json(file)?;
-    let mut all = Restored::default();
+    // A refusal of the whole file has its own remedy.
+    let mut all: Restored = client.put(PATH, &SavedSettings { cluster, items: Vec::new() })?;
     for some in items.chunks(ITEMS_PER_CALL) {
         let outcome: Restored = (client.put(PATH, &SavedSettings { cluster, items: some.into() }))
             .context("not everything is restored; it is safe to run this again")?;

@@ -97,13 +97,19 @@ impl EtcdCluster {
 
     /// Starts the members that are down, and waits until all serve.
     pub fn start_all(&mut self) {
-        self.start_first(MEMBERS, &[]);
+        self.start_members(0..MEMBERS, &[]);
+    }
+
+    /// Kills and starts the others, whatever the first does.
+    pub fn restart_all_but_the_first(&mut self) {
+        (1..MEMBERS).for_each(|member| self.kill(member));
+        self.start_members(1..MEMBERS, &[]);
     }
 
     /// As etcd's manual says to, when most members are lost.
     pub fn recover_onto_the_first_member(&mut self) {
         self.kill_all();
-        self.start_first(1, &["--force-new-cluster"]);
+        self.start_members(0..1, &["--force-new-cluster"]);
     }
 
     /// Writes a key as another program would.
@@ -115,8 +121,10 @@ impl EtcdCluster {
         });
     }
 
-    fn start_first(&mut self, count: usize, flags: &[&str]) {
-        for (member, url) in self.endpoints().iter().enumerate().take(count) {
+    fn start_members(&mut self, members: std::ops::Range<usize>, flags: &[&str]) {
+        for (member, url) in
+            self.endpoints().iter().enumerate().filter(|it| members.contains(&it.0))
+        {
             let mut command = Command::new("etcd");
             command.current_dir(self.folder.path()).env("GOMAXPROCS", "2");
             command.args(self.identity(member)).args(self.flags).args(flags);
@@ -129,7 +137,7 @@ impl EtcdCluster {
             let log = self.file(&format!("m{member}.log"));
             self.members[member].get_or_insert_with(|| Process::spawn(&mut command, &log));
         }
-        for url in self.endpoints().into_iter().take(count) {
+        for url in self.endpoints().drain(members) {
             let config = EtcdConfig { endpoints: vec![url], ..self.config("/probe") };
             eventually("etcd to serve", || probe(&config));
         }

@@ -169,3 +169,19 @@ fn a_command_with_a_misnamed_field_is_refused_and_does_nothing() {
     assert!(complaint.contains("has no field"), "{complaint}");
     assert!(!cluster.admin(&["keys"]).unwrap().contains("visitor"));
 }
+
+#[test]
+fn a_command_whose_outcome_is_unknown_does_not_get_the_status_of_a_refusal() {
+    let mut etcd = crate::harness::EtcdCluster::start();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    let (url, token) = (&cluster.manifest.nodes[0].admin, &cluster.manifest.admin_token);
+    let failure_to_undrain = |node: &str| {
+        let request = agent().post(format!("{url}/v1/commands"));
+        let request = request.header("authorization", format!("Bearer {token}"));
+        let command = serde_json::json!({"command": "undrain", "node": node}).to_string();
+        body(request.content_type("application/json").send(command)).unwrap_err()
+    };
+    assert_eq!(&failure_to_undrain("nobody")[..3], "409");
+    etcd.kill_all();
+    assert_eq!(&failure_to_undrain("n2")[..3], "503");
+}

@@ -230,6 +230,7 @@ fn settle(cluster: &Cluster, governed: &str) {
     cluster.wait_for_status("their count", |status| {
         status.disputed == 152 + count("busy") && status.outages.concat().contains("disputed")
     });
+    assert!((0..3).map(|node| cluster.metric(node, "cairn_disputed_objects")).sum::<u64>() >= 152);
     let some = cluster.admin(&["settle-disputes", "delete", "--only", "photos/doomed/2", "--yes"]);
     assert!(some.unwrap().contains("Deleted: 11."));
     let refusal = steps.run(cluster, "settle-disputes delete", "").unwrap_err();
@@ -288,6 +289,7 @@ fn comes_back_whole(signal: Signal) {
         cluster.admin(&["settle-disputes", "delete", "--only", "busy", "--yes"]).unwrap();
     }
     cluster.wait_for_status("no dispute", |it| it.disputed == 0 && it.outages.is_empty());
+    assert_eq!([0, 1, 2].map(|node| cluster.metric(node, "cairn_disputed_objects")), [0; 3]);
 
     let found = everything(&cluster);
     expected.iter().for_each(|(what, it)| assert_eq!(found.get(what), Some(it), "{what}"));
@@ -318,7 +320,8 @@ fn saved_settings_undo_no_revocation_and_fit_no_other_cluster() {
     cluster.admin(&["save-settings", &file]).unwrap();
     assert!(cluster.admin_text(0, "/v1/settings").is_err(), "the secrets need no token");
     assert!(cluster.admin(&["restore-settings", &file]).unwrap().contains("Restored: 0."));
-    assert!(other.admin(&["restore-settings", &file]).unwrap_err().contains("another cluster"));
+    let refusal = other.admin(&["restore-settings", &file]).unwrap_err();
+    assert!(refusal.contains("another cluster") && !refusal.contains("again"), "{refusal}");
 
     cluster.admin(&["revoke-key", &id, "--yes"]).unwrap();
     assert!(cluster.admin(&["restore-settings", &file]).unwrap_err().contains(&id));

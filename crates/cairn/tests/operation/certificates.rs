@@ -142,12 +142,19 @@ fn a_running_node_keeps_a_whole_chain_rather_than_a_broken_one() {
         fs::write(file.with_extension("key"), key.serialize_pem()).unwrap();
     };
 
-    renew(&good, ServerAuth, &good.pem());
+    renew(&good, ServerAuth, &format!("\u{feff}{}", good.pem()));
     eventually("the expiry of the intermediate certificate", || {
         let expiry_s = cluster.metric(1, "cairn_certificate_expiry_timestamp_seconds");
         (expiry_s == YEAR_3000_S).then_some(()).ok_or(expiry_s.to_string())
     });
+    let damaged = root.pem().replace(root.pem().split_inclusive('\n').nth(3).unwrap(), "");
     for (issuer, purpose, between, flaw) in [
+        (
+            &good,
+            ServerAuth,
+            good.pem() + &damaged,
+            "certificate 3 in `tls.certificate_file` is damaged",
+        ),
         (&expired, ServerAuth, expired.pem(), "that is outside its dates"),
         (&good, ServerAuth, String::new(), "lacks its intermediate certificate"),
         (&good, ClientAuth, good.pem(), "is not for servers"),

@@ -46,6 +46,13 @@ const MISTAKES: &[(&str, &str, &str)] = &[
     ("\"secret\"", "\"absent\"", "`secret_file`"),
     ("\"secret\"", "\"token\"", "`secret_file`"),
     ("\"secret\"", "\"public\"", "chmod 600"),
+    ("\"token\"", "\"public\"", "chmod 600"),
+    ("[s3]", "[tls]\ncertificate_file = \"token\"\nkey_file = \"public\"\n[s3]", "chmod 600"),
+    (
+        "etcd = [\"http:",
+        "authority_file = \"token\"\ncertificate_file = \"token\"\nkey_file = \"public\"\netcd = [\"https:",
+        "chmod 600",
+    ),
     ("\"token\"", "\"short\"", "`admin_token_file`"),
     ("127.0.0.1:PORT0", "localhost", "`listen.s3`"),
     ("PORT1", "PORT0", "`listen.admin`"),

@@ -320,7 +320,6 @@ fn a_restart_with_a_blank_drive_in_one_node_of_four_serves() {
 }
 
 #[test]
-#[should_panic(expected = "two healthy members to serve")]
-fn known_issue_a_restart_with_blank_drives_in_half_of_the_nodes_serves_nothing() {
+fn a_restart_with_blank_drives_in_half_of_the_nodes_serves() {
     restart_with_blank_drives(&[0, 3]);
 }

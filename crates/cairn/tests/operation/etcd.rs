@@ -219,3 +219,17 @@ fn a_key_that_has_created_too_many_buckets_is_refused_until_it_is_allowed_again(
     cluster.admin(&["may-create-buckets", &key, "true"]).unwrap();
     create_bucket(&cluster, 0, "one-more");
 }
+
+/// rclone sends this before it uploads a single file.
+#[test]
+#[should_panic(expected = "creating a bucket that exists gives 503")]
+fn known_issue_creating_a_bucket_that_exists_needs_etcd() {
+    let mut etcd = EtcdCluster::start();
+    let cluster = Cluster::on_etcd(&etcd, 3);
+    create_bucket(&cluster, 0, "photos");
+    cluster.wait_until_whole();
+    etcd.kill_all();
+    if let Err(error) = cluster.s3(0, "photos").create_bucket() {
+        panic!("creating a bucket that exists gives {error}");
+    }
+}

@@ -204,8 +204,7 @@ fn a_clone_that_advertises_the_address_of_its_original_loses_no_disk() {
 
 /// The shipped unit starts the old machine's node again and again, so one start meets such an absence.
 #[test]
-#[should_panic(expected = "the clone took over")]
-fn known_issue_a_replaced_machine_takes_the_name_of_a_node_that_the_timer_has_given_up() {
+fn a_replaced_machine_takes_its_name_back_only_on_an_operators_word() {
     let mut cluster = Cluster::dev(&["--disks", "1", "--set", "cluster.rebuild_after=6s"]);
     cluster.s3(1, "photos").create_bucket().unwrap();
     let old = copy_first_node(&cluster, "replaced", true);
@@ -219,4 +218,10 @@ fn known_issue_a_replaced_machine_takes_the_name_of_a_node_that_the_timer_has_gi
     });
     let _old = start(&old);
     expect_refusal(&cluster, &old, "cairn admin give-up n1");
+    eventually("the word to be taken", || {
+        succeeded(
+            cairn().args(["admin", "give-up", "n1", "--config"]).arg(&second).output().unwrap(),
+        )
+    });
+    wait_until_moved(&cluster);
 }

@@ -28,6 +28,7 @@ mod secrets;
 mod setup;
 mod signals;
 mod true_words;
+mod trusted;
 mod two_histories;
 mod upgrades;
 mod usage;

@@ -85,6 +85,34 @@ fn a_dead_node_is_declared_lost_rebuilt_and_forgotten() {
     assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
 }
 
+/// A lock keeps it shut here, as permissions do not bind root.
+#[test]
+fn no_survivors_are_accepted_while_a_drive_cannot_be_opened_for_writing() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd_with(&etcd, 3, &["--disks", "{name}/disk1"]);
+    let s3 = cluster.s3(1, "photos");
+    s3.create_bucket().unwrap();
+    s3.put("key", b"the last copy").unwrap();
+    cluster.wait_until_whole();
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    let disks = Vec::from_iter(cluster.manifest.nodes.iter().map(|it| it.disks[0].clone()));
+    disks[1..].iter().for_each(|it| fs::remove_file(it).unwrap());
+    let shut = fs::File::open(&disks[0]).unwrap();
+    shut.lock_shared().unwrap();
+    cluster.extend(&etcd, 4);
+    cluster.spawn(0, &[]);
+    (1..4).for_each(|node| cluster.spawn(node, &["--format"]));
+    eventually("a loss", || cluster.admin(&["declare-lost", "n1", "--yes"]));
+    cluster.wait_for_complaint(0, WHOLE_PATH, "accept-survivors");
+
+    let refusal = cluster.admin(&["accept-survivors", "--yes"]).unwrap_err();
+    let named = format!("{} on n1 cannot be opened for writing", disks[0].display());
+    assert!(refusal.contains(&named), "{refusal}");
+    shut.unlock().unwrap();
+    eventually("an acceptance", || cluster.admin(&["accept-survivors", "--yes"]));
+    assert_eq!(eventually("a get", || s3.get("key")), Some(b"the last copy".into()));
+}
+
 #[test]
 fn a_survivor_that_missed_writes_answers_only_once_it_is_accepted() {
     let mut cluster = Cluster::dev(&["--disks", "1"]);

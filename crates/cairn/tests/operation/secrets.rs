@@ -29,7 +29,10 @@ fn the_clusters_secret_is_changed_without_a_failed_request() {
     cluster.spawn(2, &[]);
     cluster.wait_for_complaint(2, READY_PATH, "no quorum");
     cluster.wait_for_complaint(0, WHOLE_PATH, "n3 does not answer");
+    // Alone, it may serve what it has. It cannot fetch a later value, or store one.
+    cluster.s3(0, "pass-0").put("key", b"later").unwrap();
     cluster.s3(2, "pass-0").get("key").unwrap_err();
+    cluster.s3(2, "pass-0").put("other", b"value").unwrap_err();
 }
 
 #[test]

@@ -81,6 +81,7 @@ fn no_node_is_safe_to_stop_while_the_registry_takes_no_reports() {
     body(agent().post(format!("{}/v3/maintenance/alarm", etcd.endpoints()[0])).send(alarm))
         .unwrap();
     cluster.wait_for_complaint(0, WHOLE_PATH, "takes no reports from 3 nodes");
+    cluster.wait_for_complaint(0, WHOLE_PATH, "the registry is full");
     wait_for_metric(&cluster, 0, "cairn_registry_up", |up| up == 0);
     let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[0]);
     let verdict = eventually("a verdict", || {

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use cairn::WHOLE_PATH;
 
-use crate::harness::{Cluster, EtcdCluster, Signal, cairn, eventually, succeeded};
+use crate::harness::{Cluster, EtcdCluster, S3, Signal, cairn, eventually, succeeded};
 
 fn copy(from: &Path, to: &Path) {
     let copied = Command::new("cp").args(["-a", "--sparse=always"]).arg(from).arg(to).output();
@@ -98,10 +98,10 @@ fn put_back(cluster: &Cluster, options: &[&str]) -> Result<String, String> {
     if output.status.success() { Ok(said) } else { Err(said) }
 }
 
-/// Runs `put-back` with no flag, until no passing error keeps it from giving all these `reasons`.
-fn put_back_and_leave(cluster: &Cluster, reasons: &[&str]) {
+/// Runs `put-back` with these `options`, until no passing error keeps it from giving all these `reasons`.
+fn put_back_and_leave(cluster: &Cluster, options: &[&str], reasons: &[&str]) {
     eventually("the reasons", || {
-        let said = put_back(cluster, &[]).unwrap_err();
+        let said = put_back(cluster, options).unwrap_err();
         let has_all = reasons.iter().all(|it| said.contains(&format!("left: {it}")))
             && said.trim_end().ends_with(&format!("Left: {}.", reasons.len()));
         if has_all { Ok(()) } else { Err(said) }
@@ -110,6 +110,8 @@ fn put_back_and_leave(cluster: &Cluster, reasons: &[&str]) {
 
 /// The export then has every key.
 const ONE_DISK: &[&str] = &["--disks", "{name}/disk1"];
+const VERSIONING: &str =
+    "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
 const BOTH_WROTE: &str = r#""key" in photos: what the cluster has there may be newer"#;
 
 #[test]
@@ -165,7 +167,10 @@ fn put_back_writes_what_the_diverged_side_added_and_undoes_nothing_of_the_kept_s
         r#""replaced apart" in photos: only the disk's side"#,
         "scans: the exported bucket has been removed",
     ];
-    put_back_and_leave(&cluster, &reasons);
+    let unfilled = r#""added apart" in photos: the cluster has nothing under it"#;
+    put_back_and_leave(&cluster, &[], &[&reasons[..], &[unfilled]].concat());
+    assert_eq!(read_all(), ["", "", "", "old", "kept", "old"]);
+    put_back_and_leave(&cluster, &["--fill"], &reasons);
     assert_eq!(read_all(), ["apart", "", "", "old", "kept", "old"]);
 
     eventually("one key", || {
@@ -183,9 +188,51 @@ fn put_back_writes_what_the_diverged_side_added_and_undoes_nothing_of_the_kept_s
     assert_eq!(scans.get("passport"), Ok(Some(b"private".into())));
 }
 
+fn create_with_versions(bucket: &S3) {
+    bucket.create_bucket().unwrap();
+    bucket.configure("versioning", VERSIONING).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "a key that the kept side deleted is filled")]
-fn known_issue_put_back_fills_a_deleted_key_that_the_diverged_side_wrote() {
+fn put_back_names_the_diverged_sides_markers_and_deletes_by_id() {
+    let mut erased = String::new();
+    let (_etcd, cluster) = diverge(ONE_DISK, |cluster, stage| {
+        let deeds = cluster.s3(1, "deeds");
+        match stage {
+            Stage::BeforeTheBackup => {
+                create_with_versions(&deeds);
+                deeds.put("redacted", b"secret").unwrap();
+                let got = deeds.query("redacted", &[]).unwrap();
+                erased = got.headers()["x-amz-version-id"].to_str().unwrap().into();
+                deeds.put("live", b"wanted").unwrap();
+            }
+            Stage::DivergedSide => {
+                eventually("a marker", || deeds.delete("live"));
+                eventually("a delete", || deeds.delete_version("redacted", &erased));
+                eventually("a put", || deeds.put("redacted", b"public"));
+            }
+            Stage::KeptSide => {}
+        }
+    });
+    let read = |key| eventually("a get", || cluster.s3(1, "deeds").get(key));
+    let until_it_says = |options: &[&str], words: String| {
+        eventually("the delete to be named", || match put_back(&cluster, options) {
+            Err(said) if said.contains(&words) => Ok(()),
+            Ok(said) | Err(said) => Err(said),
+        })
+    };
+    let marker = r#""live" in deeds: the disk has a delete marker"#;
+    put_back_and_leave(&cluster, &[], &[BOTH_WROTE, marker, r#""redacted" in deeds"#]);
+    assert_eq!(read("live"), Some(b"wanted".into()));
+    let delete = format!("the disk's side deleted its version {erased}");
+    until_it_says(&[], delete.clone());
+    let forced = ["--overwrite", "--only", "deeds"];
+    until_it_says(&forced, format!(r#"unfinished: "redacted" in deeds: {delete}"#));
+    assert_eq!([read("live"), read("redacted")], [None, Some(b"public".into())]);
+}
+
+#[test]
+fn put_back_does_not_fill_a_deleted_key_that_the_diverged_side_wrote_unasked() {
     let (_etcd, cluster) = diverge(ONE_DISK, |_, _| {});
     let s3 = cluster.s3(1, "photos");
     eventually("a delete", || s3.delete("key"));
@@ -195,6 +242,34 @@ fn known_issue_put_back_fills_a_deleted_key_that_the_diverged_side_wrote() {
     });
     let found = eventually("a get", || s3.get("key"));
     assert_eq!(found, None, "a key that the kept side deleted is filled");
+}
+
+#[test]
+fn a_second_put_back_does_not_revive_a_deleted_version_unasked() {
+    let (_etcd, cluster) = diverge(ONE_DISK, |cluster, stage| {
+        let deeds = cluster.s3(1, "deeds");
+        match stage {
+            Stage::BeforeTheBackup => {
+                create_with_versions(&deeds);
+                deeds.put("deed", b"shared").unwrap();
+            }
+            Stage::DivergedSide => eventually("a put", || deeds.put("deed", b"apart")),
+            Stage::KeptSide => {}
+        }
+    });
+    let deeds = cluster.s3(1, "deeds");
+    let read = || eventually("a get", || deeds.get("deed"));
+    eventually("the first run", || put_back(&cluster, &["--fill", "--only", "deeds"]));
+    assert_eq!(read(), Some(b"apart".into()));
+    // A put that was repeated has left several.
+    while read() == Some(b"apart".into()) {
+        let got = eventually("a get", || deeds.query("deed", &[]).map_err(|it| it.to_string()));
+        let written = got.headers()["x-amz-version-id"].to_str().unwrap();
+        eventually("a delete", || deeds.delete_version("deed", written));
+    }
+    let reason = r#""deed" in deeds: the cluster lacks its newest version; add --fill"#;
+    put_back_and_leave(&cluster, &["--only", "deeds"], &[reason]);
+    assert_eq!(read(), Some(b"shared".into()));
 }
 
 #[test]

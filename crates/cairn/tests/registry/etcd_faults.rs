@@ -146,21 +146,56 @@ async fn a_restored_snapshot_shows_however_much_is_written_since_and_a_restart_d
     assert!(check().await.shows_restore);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the restore passed for a restart")]
-async fn known_issue_health_probes_hide_the_restore_of_a_young_snapshot() {
-    let mut etcd = EtcdCluster::start();
+/// Restarts etcd so many times before a young snapshot and after its restore, and then probes it.
+async fn shows_restore_after_probes(restarts_before: usize, restarts_after: usize) -> bool {
+    // A member that is up before the others then begins no term.
+    let mut etcd = EtcdCluster::start_with(&["--pre-vote"]);
+    (0..restarts_before).for_each(|_| etcd.back_up());
     let registry = client(&etcd);
     founded(&*registry).await;
     etcd.save_snapshot();
     etcd.restore_snapshot();
+    (0..restarts_after).for_each(|_| etcd.back_up());
     for _ in 0..100 {
         eventually("a probe", || {
             body(agent().get(format!("{}/health", etcd.endpoints()[0])).call())
         });
     }
-    let run = patiently(async || registry.check_run().await).await.0.unwrap();
-    assert!(run.shows_restore, "the restore passed for a restart");
+    patiently(async || registry.check_run().await).await.0.unwrap().shows_restore
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn health_probes_do_not_hide_the_restore_of_a_young_snapshot() {
+    assert!(shows_restore_after_probes(8, 0).await, "the restore passed for a restart");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the restore passed for a restart")]
+async fn known_issue_probes_and_elections_together_hide_the_restore_of_a_young_snapshot() {
+    assert!(shows_restore_after_probes(0, 8).await, "the restore passed for a restart");
+}
+
+/// It answers reads with the term in which it was paused.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_that_has_caught_up_by_a_snapshot_does_not_pass_for_a_restored_one() {
+    let mut etcd = EtcdCluster::start_with(&["--snapshot-count=5"]);
+    let (all, config) = (etcd.endpoints(), etcd.config("/cairn"));
+    let through = |member: usize| {
+        let (endpoints, metrics) = (vec![all[member].clone()], all.clone());
+        Etcd::new(&EtcdConfig { endpoints, metrics, ..config.clone() }).unwrap()
+    };
+    let check = async |registry: Etcd| patiently(async || registry.check_run().await).await.0;
+    let mut head = founded(&*client(&etcd)).await;
+    etcd.signal(0, Signal::STOP);
+    etcd.restart_all_but_the_first();
+    let before = check(through(1)).await.unwrap();
+    for _ in 0..20 {
+        head = append_patiently(&through(1), head).await.position;
+    }
+    etcd.restart_all_but_the_first();
+    etcd.signal(0, Signal::CONT);
+    let after = check(through(0)).await.unwrap();
+    assert!(after.id != before.id && !after.shows_restore);
 }
 
 /// The client lists two members of three. One is left over from before the restore, with no peers.

@@ -86,8 +86,7 @@ async fn a_request_for_metrics_that_fails_is_no_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it waits for members that etcd no longer has")]
-async fn known_issue_a_node_cannot_start_if_proxies_hold_the_ports_of_lost_members() {
+async fn a_node_starts_though_proxies_hold_the_ports_of_lost_members() {
     let (mut etcd, fate) = (EtcdCluster::start(), Arc::new(Mutex::new(Fate::PassedOn)));
     let config = EtcdConfig { metrics: links(&etcd, &fate).await, ..etcd.config("/cairn") };
     let founder = Etcd::new(&config).unwrap();
@@ -96,10 +95,16 @@ async fn known_issue_a_node_cannot_start_if_proxies_hold_the_ports_of_lost_membe
     // The recovery drops what that member has not yet saved as committed. Later writes save it.
     (0..3).for_each(|_| etcd.put("/other", "value"));
     etcd.recover_onto_the_first_member();
-    let starting = Etcd::new(&config).unwrap();
-    let can_start = async || match starting.check_run().await {
-        Err(Error::Unavailable(why)) if why.contains("do not answer at /metrics") => Ok(false),
-        outcome => outcome.map(|_| true),
-    };
-    assert!(patiently(can_start).await.0.unwrap(), "it waits for members that etcd no longer has");
+    for endpoints in [config.endpoints.clone(), config.metrics.clone()] {
+        let starting = Etcd::new(&EtcdConfig { endpoints, ..config.clone() }).unwrap();
+        let can_start = async || match starting.check_run().await {
+            Err(Error::Unavailable(why)) if why.contains("do not answer at /metrics") => Ok(false),
+            outcome => outcome.map(|_| true),
+        };
+        assert!(
+            patiently(can_start).await.0.unwrap(),
+            "it waits for members that etcd no longer has"
+        );
+        assert!(patiently(async || starting.shows_restarts().await).await.0.unwrap());
+    }
 }

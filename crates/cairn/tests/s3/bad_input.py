@@ -453,6 +453,13 @@ class Requests(WithEarlierValue):
         with Signed("PUT", "/no-such-bucket/key", b"new", {"Expect": "100-continue"}).begin(0) as connection:
             self.assertEqual(Answer(connection, "PUT").headers["Connection"], "close")
 
+    def test_a_proxy_may_remove_a_signed_expect(self):
+        for spelling in "100-continue", "100-Continue":
+            put = Signed("PUT", self.path, b"new", {"Expect": spelling})
+            del put.headers["Expect"]
+            with put.begin() as connection:
+                self.assertEqual(Answer(connection, "PUT").status, 200)
+
     def test_an_empty_body_gets_its_100_continue(self):
         # To close the connection is not enough, as a proxy keeps its client's open.
         for path, status in (self.path, 200), ("/no-such-bucket/key", 404):

@@ -25,7 +25,7 @@ import movers
 from botocore.exceptions import BotoCoreError, ClientError
 from long_copy import paused, without_a_quorum
 from support import CLUSTER, ENDPOINTS, KIB, MIB, BucketTest, client, client_without_retries, etag
-from wire import Answer, Request, Signed
+from wire import Answer, Form, Request, Signed
 
 DOOR = os.environ["CAIRN_DOOR"]
 NODE = CLUSTER["nodes"][0]
@@ -101,6 +101,10 @@ class WithNoFault(DoorTest):
         # Only some releases of botocore go wrong without this.
         with Request("PUT", door.generate_presigned_url("put_object", self.at("key")), headers={"Expect": "100-continue"}).begin() as empty:
             self.assertEqual(empty.recv(21), b"HTTP/1.1 100 Continue")
+
+    def test_the_longest_tags_get_through(self) -> None:
+        client(DOOR).put_object(**self.at("key"), Tagging="&".join(f"k{n}={'%E5%86%99' * 256}" for n in range(10)))
+        self.assertEqual(len(self.s3.get_object_tagging(**self.at("key"))["TagSet"]), 10)
 
     def test_the_request_after_a_refused_upload_is_not_taken_for_its_body(self) -> None:
         door = client(DOOR)
@@ -210,6 +214,29 @@ class SlowUpload(DoorTest):
             self.wait_for("a later link to expire", lambda: get.send().status == 403)
             connection.sendall(put.body[1:])
             self.assertNotEqual(Answer(connection, "PUT").status, 403, "the link was judged at the upload's end")
+        self.assert_holds("key", b"value")
+
+    def test_a_form_may_outlast_its_policy_but_a_body_puts_off_no_get(self) -> None:
+        self.put("old")
+        door = client(DOOR)
+        form = Form(door.generate_presigned_post(self.bucket, "key", ExpiresIn=5))
+        get = Request("GET", door.generate_presigned_url("get_object", self.at("old"), 5), b"body")
+        later = Request("GET", door.generate_presigned_url("get_object", self.at("old"), 8))
+        with form.begin(1) as posting, get.begin(1) as getting:
+            self.wait_for("a later link to expire", lambda: later.send().status == 403)
+            posting.sendall(form.body[1:])
+            getting.sendall(get.body[1:])
+            self.assertEqual((Answer(posting, "POST").status, Answer(getting, "GET").status), (204, 403))
+
+    def test_only_the_proxy_can_say_when_an_upload_began(self) -> None:
+        for door, source in (client(DOOR), "127.0.0.1"), (self.s3, "127.0.0.2"):
+            link = door.generate_presigned_url("put_object", self.at("key"), 1)
+            plain, aged = Request("PUT", link, b"value"), Request("PUT", link, b"value", {"X-Forwarded-Age": "600"})
+            self.wait_for("the link to expire", lambda plain=plain: plain.send().status == 403)
+            with socket.create_connection(aged.address, 120, (source, 0)) as connection:
+                connection.sendall(aged.head() + aged.body)
+                self.assertEqual(Answer(connection, "PUT").status, 403)
+        self.assertEqual(aged.send().status, 200, "the same from the proxy's address")
 
 
 class PausedTest(DoorTest):

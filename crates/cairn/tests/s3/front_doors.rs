@@ -60,15 +60,36 @@ fn with_no_domain_a_host_that_may_name_a_bucket_leads_to_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "b'new' != b'value' : another key was overwritten")]
-fn known_issue_with_no_domain_a_key_that_begins_with_its_buckets_name_is_taken_for_another() {
+fn with_no_domain_a_key_that_begins_with_its_buckets_name_is_taken_for_no_other() {
     run("hosts.SameNameTwice", &cluster(&[]));
 }
 
 #[test]
-#[should_panic(expected = "403 == 403 : the link was judged at the upload's end")]
-fn known_issue_an_upload_through_nginx_cannot_outlast_its_link() {
-    let cluster = cluster(&[]);
+fn a_cluster_may_be_named_after_its_bucket_if_that_name_is_its_domain() {
+    run("hosts.NamedAfterItsBucket", &cluster(&["--set", "s3.domain=files.example.test"]));
+}
+
+#[test]
+#[should_panic(expected = "b'new' != b'value' : another key was overwritten")]
+fn known_issue_with_no_domain_a_host_that_names_a_missing_bucket_leads_to_another() {
+    run("hosts.MissingBucket", &cluster(&[]));
+}
+
+#[test]
+#[should_panic(expected = "400 != 200 : a read by path is refused")]
+fn known_issue_a_bucket_with_no_owner_that_is_named_after_the_host_stops_reads() {
+    run("hosts.BucketWithNoOwner", &cluster(&[]));
+}
+
+#[test]
+#[should_panic(expected = "400 != 200 : a read by path is refused")]
+fn known_issue_only_one_name_of_a_cluster_may_begin_with_a_buckets() {
+    run("hosts.SecondName", &cluster(&["--set", "s3.domain=files.example.test"]));
+}
+
+#[test]
+fn an_upload_through_nginx_may_outlast_its_link() {
+    let cluster = cluster(&["--set", r#"s3.buffering_proxies=["127.0.0.1"]"#]);
     let balancer = Balancer::nginx(&cluster);
     run_with("front_doors.SlowUpload", &cluster, &[("CAIRN_DOOR", balancer.url.as_str().into())]);
 }

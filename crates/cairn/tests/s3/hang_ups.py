@@ -1,6 +1,7 @@
 """A client or a proxy gives up on a paused node, and goes on through another."""
 
 import contextlib
+import re
 import socket
 import ssl
 import struct
@@ -101,6 +102,25 @@ class CloseNotifyBehindAnotherRequest(CloseNotify):
     def hang_up(self, connection):
         connection.sendall(b"GET / HTTP/1.1\r\nName: " + b"v" * 40_000)
         super().hang_up(connection)
+
+
+class ShortLastRecord(BucketTest):
+    """In TLS 1.3, a record with two bytes of data is as long as an alert."""
+
+    def test_two_pipelined_puts_are_both_stored(self) -> None:
+        value = bytes(range(251)) * 200
+        connection, send = deliver(Signed("PUT", f"/{self.bucket}/first", b"first"))
+        self.assertEqual(connection.version(), "TLSv1.3")
+        second = Signed("PUT", f"/{self.bucket}/second", value, {"Connection": "close"})
+        with connection, paused(CLUSTER["nodes"][:1]):
+            send()
+            connection.sendall(second.head() + value[:-2])
+            connection.sendall(value[-2:])
+            answers = connection.makefile("rb")
+        with answers:
+            self.assertEqual(re.findall(rb"HTTP/1.1 (\d+)", answers.read()), [b"200", b"200"])
+        self.assert_holds("first", b"first")
+        self.assert_holds("second", value)
 
 
 class Unheard(BucketTest):

@@ -43,12 +43,10 @@ class LongCopy(BucketTest):
             answer = http.client.HTTPResponse(copy.begin())
             answer.begin()
         self.assertEqual((answer.status, answer.length), (200, 8192))
-        body = answer.read()
-        try:
-            result = ElementTree.fromstring(body)
-        except ElementTree.ParseError:
+        result = ElementTree.fromstring(answer.read())
+        if result.tag == "Error":
             # On a starved machine the others may wake too late.
-            self.assertIn(b"<Code>ServiceUnavailable</Code>", body)
+            self.assertEqual(result.findtext("Code"), "ServiceUnavailable")
         else:
             self.assertEqual(result.findtext("{*}ETag"), etag(b"value"))
             self.assert_holds("copy", b"value")
@@ -59,7 +57,7 @@ class LongCopy(BucketTest):
             copy = client_without_retries().copy_object
             with self.assertRaises(ClientError) as failure:
                 copy(**self.at("copy"), CopySource=self.at("source"))
-        # That is what botocore makes of a 200 that it cannot parse.
+        # That is what botocore makes of an error after a 200.
         self.assertEqual(failure.exception.response["ResponseMetadata"]["HTTPStatusCode"], 500)
 
     def test_a_batch_of_which_every_delete_fails_does_not_get_200(self):
@@ -72,7 +70,7 @@ class LongCopy(BucketTest):
         source = {"x-amz-copy-source": f"{self.bucket}/source"}
         return Signed("PUT", f"/{self.bucket}/copy", headers=source)
 
-    def test_a_late_error_is_whole_as_http_but_not_as_xml(self):
+    def test_a_late_error_has_every_sign_that_some_client_looks_for(self):
         copy = self.copy_request()
         upload = self.s3.create_multipart_upload(**self.at("copy"))["UploadId"]
         part = Signed("PUT", f"/{self.bucket}/copy?partNumber=1&uploadId={upload}", headers={"x-amz-copy-source": f"{self.bucket}/source"})
@@ -81,8 +79,11 @@ class LongCopy(BucketTest):
                 # This raises at a cut connection, at which AWS CLI 2 exits with 0.
                 body = Answer(connection, "PUT").body
                 self.assertRegex(body, b"<Error><Code>ServiceUnavailable</Code>.*InternalError")
-                # mc reads no further than the end of the first element, and takes any for a result.
-                self.assertNotIn(b"</Error>", body)
+                # s3fs and AWS's C client take XML that they cannot parse for no error.
+                error = ElementTree.fromstring(body)
+                self.assertEqual((error.tag, error.findtext("Code")), ("Error", "ServiceUnavailable"))
+                # mc takes any element for a result, unless its date cannot be parsed.
+                self.assertRegex(error.findtext("LastModified"), "^never")
 
     def test_a_completion_that_fails_late_has_its_own_status(self):
         upload, parts = self.upload_one_part("key", b"value")

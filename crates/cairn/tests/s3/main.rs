@@ -73,6 +73,11 @@ fn an_odd_key_works_throughout_or_is_refused_at_once() {
 }
 
 #[test]
+fn below_level_3_a_key_with_a_zero_byte_gets_no_version() {
+    run("ordinary.AtLevel2", &cluster(&["--disks", "1", "--set", "cluster.max_level=2"]));
+}
+
+#[test]
 fn no_request_within_the_stated_limits_is_refused() {
     run("ordinary.WithinLimits", &cluster(&["--disks", "1"]));
 }
@@ -270,7 +275,7 @@ fn a_client_hears_from_a_long_copy_before_it_ends() {
     for test in [
         "its_answer_begins_early_and_ends_with_the_result",
         "a_client_notices_that_it_failed_after_all",
-        "a_late_error_is_whole_as_http_but_not_as_xml",
+        "a_late_error_has_every_sign_that_some_client_looks_for",
         "a_completion_that_fails_late_has_its_own_status",
         "http_1_0_gets_no_early_answer",
     ] {
@@ -291,6 +296,11 @@ fn a_batch_of_which_every_delete_fails_does_not_get_200() {
         "long_copy.LongCopy.test_a_batch_of_which_every_delete_fails_does_not_get_200",
         &cluster(&[]),
     );
+}
+
+#[test]
+fn a_record_as_short_as_an_alert_is_no_hang_up() {
+    run("hang_ups.ShortLastRecord", &cluster(&["--tls"]));
 }
 
 #[test]
@@ -410,6 +420,9 @@ fn no_intruder_gets_in() {
 
 #[test]
 fn the_threat_model_is_right_about_what_is_left_open() {
+    run("left_open.WithAccessLog", &cluster(&["--disks", "1", "--set", "access_log_dir=access"]));
+    let proxy = r#"s3.buffering_proxies=["127.0.0.1"]"#;
+    run("left_open.FromAProxy", &cluster(&["--disks", "1", "--set", proxy]));
     run(
         "left_open.LeftOpen",
         &cluster(&["--disks", "1", "--disk-size", "256MiB", "--set", "s3.stall_timeout_s=600"]),

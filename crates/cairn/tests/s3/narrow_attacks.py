@@ -1,6 +1,7 @@
 """Attempts to get round a prefix or a policy, with requests that no SDK would send."""
 
 import base64
+import contextlib
 import hashlib
 import hmac
 import itertools
@@ -190,6 +191,39 @@ class GettingRound(Test):
             longest = {"Statement": {"Effect": "Allow", "Action": "*", "Resource": resources}}
             identity = assume(identity_of(key), Policy=json.dumps(longest, separators=",:"), DurationSeconds=12 * 3600)
             using(identity).list_objects_v2(Bucket=self.bucket)
+
+    def test_credentials_that_are_made_after_their_keys_revocation_are_useless(self):
+        key = Key(READ, self.bucket)
+        listing = lambda: code_of(using(self_made(key)).list_objects_v2, Bucket=self.bucket)
+        self.assertIsNone(listing())
+        key.revoke()
+        self.assertIn(listing(), ("InvalidAccessKeyId", "InvalidToken"))
+
+    def test_a_link_or_a_form_does_not_outlast_its_key_or_its_session(self):
+        def statuses(identity):
+            signers = [using(identity, Config(signature_version=version)) for version in ("s3", "s3v4")]
+            links = [Request("PUT", it.generate_presigned_url("put_object", self.at("key"))) for it in signers]
+            forms = [Form(it.generate_presigned_post(self.bucket, "key")) for it in signers]
+            return {request.send().status for request in links + forms}
+
+        key = Key(WRITE, self.bucket)
+        for identity in identity_of(key), assume(identity_of(key)):
+            self.assertEqual(statuses(identity), {200, 204})
+        # On a busy machine a key may have ended before it gets its right.
+        for life in "2s", "20s", "100s":
+            made = command("create-key", name="guest", expires_in=life)["key"]
+            brief_key = {"aws_access_key_id": made["id"], "aws_secret_access_key": made["secret"]}
+            with contextlib.suppress(AssertionError):
+                command("grant", id=made["id"], right=WRITE, bucket=self.bucket)
+            if statuses(brief_key) == {200, 204}:
+                break
+        else:
+            self.fail("the key never worked")
+        for identity in brief_key, assume(identity_of(key), DurationSeconds=1):
+            until(lambda identity=identity: code_of(using(identity).list_buckets) in ("InvalidAccessKeyId", "ExpiredToken"))
+            self.assertLessEqual(statuses(identity), {400, 403})
+        key.revoke()
+        self.assertEqual(statuses(identity_of(key)), {403})
 
     def test_a_policy_that_repeats_a_field_is_refused(self):
         parent, like = identity_of(Key(READ, self.bucket)), '"StringLike":{"s3:prefix":"a"}'

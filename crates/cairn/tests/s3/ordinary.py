@@ -10,7 +10,7 @@ from xml.etree import ElementTree
 
 from botocore.config import Config
 from support import CLUSTER, BucketTest, client, client_without_retries
-from wire import Form, Request, Signed
+from wire import Answer, Form, Request, Signed
 
 # XML 1.0 has no way to write these.
 UNWRITABLE = ["a\0b", "a\1b", "a\uffffb"]
@@ -30,9 +30,23 @@ class Keys(BucketTest):  # type: ignore[misc]
     def test_the_console_is_held_to_the_same_names(self) -> None:
         self.enable_versioning()
         token = {"Authorization": f"Bearer {CLUSTER['admin_token']}"}
-        for method, (key, status) in itertools.product(["PUT", "DELETE"], [("a", 200), ("", 400), ("a%00b", 400)]):
+        for method, (key, status) in itertools.product(["PUT", "DELETE"], [("a", 200), ("", 400), ("a%00b", 200)]):
             url = f"{CLUSTER['nodes'][0]['admin']}/v1/object?bucket={self.bucket}&key={key}&replace=true"
             self.assertEqual(Request(method, url, headers=token).send().status, status, (method, key))
+
+    def test_a_marker_works_whether_or_not_the_client_decodes_it(self) -> None:
+        for key in "a ü+", "b ü+":
+            self.put(key)
+        with Signed("GET", f"/{self.bucket}?encoding-type=url&max-keys=1").begin() as connection:
+            marker = ElementTree.fromstring(Answer(connection, "GET").body).findtext("{*}NextMarker", "")
+        self.assertEqual(marker, unquote(marker))
+        rest = self.s3.list_objects(Bucket=self.bucket, Marker=marker)["Contents"]
+        self.assertEqual([it["Key"] for it in rest], ["b ü+"])
+        self.assertEqual(self.s3.list_objects(Bucket=self.bucket, MaxKeys=1, Delimiter="/")["NextMarker"], "a ü+")
+
+    def test_a_misspelt_marker_is_refused_and_does_not_give_the_first_page_again(self) -> None:
+        with Signed("GET", f"/{self.bucket}?KeyMarker=a&uploads").begin() as connection:
+            self.assertGreaterEqual(Answer(connection, "GET").status, 400)
 
     def test_uploads_with_zero_bytes_are_listed_in_order_from_any_marker(self) -> None:
         keys = ["a", "a\0\1", "a\0b", "a\1"]
@@ -47,14 +61,19 @@ class Keys(BucketTest):  # type: ignore[misc]
         for key in "a\0", "a\0\0b":
             self.assert_fails("InvalidArgument", begin, **self.at(key))
         self.enable_versioning()
-        self.assert_fails("InvalidArgument", begin, **self.at("a\0b"))
+        upload, parts = self.upload_one_part("a\0b", b"part")
+        self.s3.complete_multipart_upload(**upload, **parts)
+        self.assert_holds("a\0b", b"part")
 
-    def test_no_expiry_is_promised_of_a_key_that_can_get_no_marker(self) -> None:
+    def test_an_older_key_with_a_zero_byte_keeps_its_expiry_and_can_get_a_marker(self) -> None:
         rule = {"Status": "Enabled", "Filter": {}, "Expiration": {"Days": 1}}
         self.s3.put_bucket_lifecycle_configuration(Bucket=self.bucket, LifecycleConfiguration={"Rules": [rule]})
         self.assertIn("Expiration", self.put("a\0b"))
         self.enable_versioning()
-        self.assertNotIn("Expiration", self.s3.head_object(**self.at("a\0b")))
+        self.assertIn("Expiration", self.s3.head_object(**self.at("a\0b")))
+        self.assertEqual(Signed("DELETE", f"/{self.bucket}/a%00b").send().status, 204, "the key can get no marker")
+        self.assert_fails("NoSuchKey", self.read, "a\0b")
+        self.assertEqual(self.s3.get_object(**self.at("a\0b"), VersionId="null")["Body"].read(), b"value")
 
     def test_boto3_can_read_the_answer_to_a_batch_whatever_its_keys(self) -> None:
         for key in UNWRITABLE:
@@ -75,6 +94,30 @@ class Keys(BucketTest):  # type: ignore[misc]
         fields = {"success_action_status": "201"}
         form = self.s3.generate_presigned_post(**self.at("a\uffffb"), Fields=dict(fields), Conditions=[fields])
         self.assertEqual(ElementTree.fromstring(Form(form).send().body).findtext("{*}Bucket"), self.bucket)
+
+
+class AtLevel2(BucketTest):  # type: ignore[misc]
+    def test_a_key_with_a_zero_byte_keeps_its_null_version_and_gets_no_other(self) -> None:
+        rule = {"Status": "Enabled", "Filter": {}, "Expiration": {"Days": 1}}
+        self.s3.put_bucket_lifecycle_configuration(Bucket=self.bucket, LifecycleConfiguration={"Rules": [rule]})
+        odd = self.at("old\0b")
+        self.assertIn("Expiration", self.put(odd["Key"], b"odd"))
+        upload, parts = self.upload_one_part(odd["Key"], b"part")
+        self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"})
+        version = self.put("old", b"plain")["VersionId"]
+        for write in self.s3.put_object, self.s3.delete_object, self.s3.create_multipart_upload:
+            self.assert_fails("InvalidArgument", write, **odd)
+        self.assert_fails("InvalidArgument", self.s3.complete_multipart_upload, **upload, **parts)
+        token = {"Authorization": f"Bearer {CLUSTER['admin_token']}"}
+        for method in "PUT", "DELETE":
+            url = f"{CLUSTER['nodes'][0]['admin']}/v1/object?bucket={self.bucket}&key=old%00b&replace=true"
+            self.assertEqual(Request(method, url, headers=token).send().status, 400)
+        self.assertNotIn("Expiration", self.s3.head_object(**odd))
+        self.assert_holds(odd["Key"], b"odd")
+        listed = self.s3.list_object_versions(Bucket=self.bucket)["Versions"]
+        self.assertEqual([(it["Key"], it["VersionId"]) for it in listed], [("old", version), (odd["Key"], "null")])
+        self.s3.delete_object(**odd, VersionId="null")
+        self.assertEqual(self.keys(), ["old"])
 
 
 class WithinLimits(BucketTest):  # type: ignore[misc]

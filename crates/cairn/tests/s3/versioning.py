@@ -247,13 +247,16 @@ class Versions(VersionedTest):
                 self.assertEqual(Request(method.upper(), f"{sign(f'{method}_object', self.at('key'))}&versionId={first}").send().status, 403)
         self.assertEqual(self.ids("key"), [second, first])
 
-    def test_a_key_with_a_zero_byte_keeps_its_null_version_and_gets_no_other(self):
+    def test_a_key_with_a_zero_byte_has_versions_of_its_own(self):
         self.set_status("Suspended")
         self.put("old\0", b"odd")
         self.set_status("Enabled")
         [version] = self.add("old", b"1")
-        for write in self.put, self.delete:
-            self.assert_fails("InvalidArgument", write, "old\0")
+        newer, marker = self.put("old\0", b"newer")["VersionId"], self.s3.delete_object(**self.at("old\0"))["VersionId"]
+        self.assertEqual((self.read("old"), self.keys()), (b"1", ["old"]))
+        self.delete("old\0", VersionId=marker)
+        self.assertEqual((self.read("old\0"), self.ids()), (b"newer", [version, "null", newer, "null"]))
+        self.delete("old\0", VersionId=newer)
         self.assertEqual((self.read("old\0"), self.ids()), (b"odd", [version, "null", "null"]))
         self.delete("old\0", VersionId="null")
         self.assertEqual(self.keys(), ["old"])

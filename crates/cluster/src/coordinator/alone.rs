@@ -57,7 +57,9 @@ impl Coordinator {
             if page.iter().all(is_known) {
                 return Ok(vec![true; page.len()]);
             }
-            let (node, limit) = (map.seated(disk).node, self.node.config.quorum_timeout);
+            // It may have answered under an earlier map, and have been removed since.
+            let node = map.disk(disk).ok_or(Refusal::Unreachable)?.node;
+            let limit = self.node.config.quorum_timeout;
             let question = Question::AreCommitted { disk, entries: page.to_vec() };
             match self.node.ask_within(limit, node, question).await {
                 Some(Answer::Committed(each)) if each.len() == page.len() => {

@@ -54,6 +54,11 @@ impl Committed {
 }
 
 impl Coordinator {
+    /// Whether this node has found `version` to be committed, and has not forgotten that.
+    pub(crate) fn remembers_committed(&self, key: &[u8], version: Version) -> bool {
+        self.committed.contains(key, version)
+    }
+
     /// Whether a read may show `version` on the word of a quorum alone.
     pub(super) fn knows_committed(&self, route: &Route, key: &[u8], version: Version) -> bool {
         version.born_in() < route.floor.0

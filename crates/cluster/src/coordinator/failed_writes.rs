@@ -34,6 +34,8 @@ struct Search<'a> {
     coordinator: &'a Arc<Coordinator>,
     key: &'a Key,
     sought: Sought,
+    /// It is not asked, as if it were away.
+    passed_over: Option<DiskId>,
     /// The first epoch in which a quorum answered. What is sought was sent no later.
     began_in: Option<Epoch>,
     /// Each seat's first answer in that epoch. Later ones could only add writes that began later.
@@ -63,6 +65,16 @@ impl Coordinator {
         key: &Key,
         sought: Sought,
     ) -> Result<Surfaced, Error> {
+        self.surface_without(None, key, sought).await
+    }
+
+    /// The same, without a word from the disk that is `passed_over`.
+    pub(super) async fn surface_without(
+        self: &Arc<Self>,
+        passed_over: Option<DiskId>,
+        key: &Key,
+        sought: Sought,
+    ) -> Result<Surfaced, Error> {
         let (began, config) = (self.node.now(), &self.node.config);
         let mut attempts = Attempts::new(self, config.quorum_timeout);
         let mut backoff = Backoff::new(config.behind_after / 2, config.quorum_timeout / 2);
@@ -71,6 +83,7 @@ impl Coordinator {
             coordinator: self,
             key,
             sought,
+            passed_over,
             began_in: None,
             first,
             needs_fence: false,
@@ -114,7 +127,7 @@ type Answers = [Option<Unfinished>; MAX_SEATS];
 impl Search<'_> {
     async fn run(&mut self, route: &Route, alarm: Instant) -> Result<Answers, Refusal> {
         let mut calls = Calls::new(&self.coordinator.node, route.clone());
-        for seat in route.seats() {
+        for seat in route.seats().filter(|&it| Some(route.disks[it].disk) != self.passed_over) {
             calls.send(seat, Purpose::Search, Op::Unfinished { key: self.key.clone() });
         }
         if self.began_in != Some(route.epoch) {

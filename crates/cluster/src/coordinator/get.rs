@@ -6,13 +6,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::Bucket;
-use cairn_store::{Key, Stat};
+use cairn_store::Key;
 
 use super::alone;
 use super::attempts::{Access, Attempts};
 use super::quorum_read::{Finding, Goal, QuorumRead};
 use super::tally::{Holding, version};
-use crate::message::{Contents, Refusal};
+use crate::message::Refusal;
 use crate::route::Route;
 use crate::{
     Address, Body, ByteRange, Coordinator, Error, ObjectInfo, Position, Read, VersionId, key,
@@ -250,20 +250,6 @@ impl Coordinator {
         }
     }
 
-    /// The metadata of exactly this version. If that is known to be damaged somewhere, all of it is
-    /// read, to find out whether the members still have it between them.
-    pub(super) async fn metadata_at(
-        self: &Arc<Self>,
-        key: &Key,
-        stat: Stat,
-    ) -> Result<Bytes, Refusal> {
-        let range = if stat.is_damaged() { ByteRange::ALL } else { ByteRange::Nothing };
-        let mut body = Body::new(&self.node, key.clone(), stat, range, Priority::Foreground);
-        let metadata = body.open().await?;
-        while body.next_blocks().await?.is_some() {}
-        Ok(metadata)
-    }
-
     /// Reads the register that `subject` is.
     pub(super) async fn locate(
         self: &Arc<Self>,
@@ -278,16 +264,8 @@ impl Coordinator {
             if !may_be_another() {
                 return found;
             }
-            found.into_iter().for_each(|it| self.discard(it));
         }
         Box::pin(self.read_current(subject.key(), goal)).await
-    }
-
-    /// Ends the lease of a finding that is not used.
-    pub(super) fn discard(&self, Finding { route, source, .. }: Finding) {
-        if let Some((seat, Contents { lease: Some(lease), .. })) = source {
-            self.node.release(&route, seat, lease);
-        }
     }
 
     /// Starts over whenever the epoch changes, so that all the answers are from one.

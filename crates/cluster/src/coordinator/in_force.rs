@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use cairn_map::{Bucket, BucketId, Change, Epoch, Grant, Map, Public, Rule, Setting};
+use cairn_map::{Bucket, BucketId, Change, Epoch, Grant, Map, Public, Refusal, Rule, Setting};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -87,7 +87,15 @@ impl Coordinator {
 
     /// Ends a key for ever.
     pub async fn revoke(self: &Arc<Self>, id: &str) -> Result<(), RightsError> {
-        self.change_rights(id, Change::RemoveAccessKey { id: id.into() }).await.map(drop)
+        let remove = || self.change_rights(id, Change::RemoveAccessKey { id: id.into() });
+        match remove().await {
+            // An import that has failed may be on its way, and may land just before the fence.
+            Err(RightsError::Unmade(ProposeError::Refused(Refusal::NoSuchAccessKey))) => {
+                self.node.follower.fence_swaps().await.map_err(ProposeError::from)?;
+                remove().await.map(drop)
+            }
+            removed => removed.map(drop),
+        }
     }
 
     /// The latest map, once no node honours a key or a right that has been taken from it.

@@ -13,14 +13,14 @@ use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use super::put_stream::PutStream;
-use crate::Coordinator;
 use crate::message::{Content, LeaseId, Op, Reply, Source};
 use crate::route::{MAX_SEATS, Route, Seat};
+use crate::{Coordinator, Node};
 
 /// Where each body is that has been streamed whole, for as long as its [`PutStream`] lasts.
 pub(super) type StreamedBodies = Mutex<BTreeMap<LeaseId, Holders>>;
 
-/// The disks that have a body, by their seats in the route that it took.
+/// The disks that have a body, or its start, by their seats in the route that it took.
 pub(super) struct Holders {
     pub route: Route,
     pub seats: SmallVec<[Seat; MAX_SEATS]>,
@@ -49,30 +49,45 @@ impl Coordinator {
         let has_left =
             |it: &Holders, seat: Seat| route.seat_of(it.route.disks[seat].disk).is_none();
         let is_stranded = |_: &_, it: &mut Holders| it.seats.iter().any(|&seat| has_left(it, seat));
-        let (_, holders) = self.streamed.lock().extract_if(lease..=lease, is_stranded).next()?;
+        let (_, mut holders) =
+            self.streamed.lock().extract_if(lease..=lease, is_stranded).next()?;
+        holders.seats =
+            holders.seats.iter().copied().filter(|&it| has_left(&holders, it)).collect();
         let mut stream = PutStream::new(self, key, holders.size_bytes).await.ok()?;
+        holders.pour(&self.node, lease, &mut stream).await?;
+        tracing::debug!(path = "body-restreamed");
+        let (metadata, body) = (metadata.clone(), Source::Streamed(stream.finish().await.ok()?));
+        let content = Content::Object { attributes, metadata, body };
+        Some(Box::new(Restreamed { content, _stream: stream }))
+    }
+}
+
+impl Holders {
+    /// Reads back what they have under `lease`, into a new `stream`. `None` unless that gets all of it.
+    pub async fn pour(
+        &self,
+        node: &Arc<Node>,
+        lease: LeaseId,
+        stream: &mut PutStream,
+    ) -> Option<()> {
         let mut offset = 0;
-        for &seat in holders.seats.iter().filter(|&&seat| has_left(&holders, seat)) {
-            let ask = |op| self.node.ask_once(&holders.route, seat, op);
+        for &seat in &self.seats {
+            let ask = |op| node.ask_once(&self.route, seat, op);
             if ask(Op::Recall { lease }).await.is_err() {
                 continue;
             }
             // If this one fails, the next goes on from here.
-            while offset < holders.size_bytes
+            while offset < self.size_bytes
                 && let Ok(Reply::Window(window)) =
-                    ask(Op::Read { lease, range: offset..holders.size_bytes }).await
+                    ask(Op::Read { lease, range: offset..self.size_bytes }).await
                 && window.offset == offset
                 && !window.blocks.is_empty()
             {
                 offset = window.end();
                 stream.push(window.blocks, Duration::MAX).await.ok()?;
             }
-            if offset == holders.size_bytes {
-                tracing::debug!(path = "body-restreamed");
-                let (metadata, body) =
-                    (metadata.clone(), Source::Streamed(stream.finish().await.ok()?));
-                let content = Content::Object { attributes, metadata, body };
-                return Some(Box::new(Restreamed { content, _stream: stream }));
+            if offset == self.size_bytes {
+                return Some(());
             }
         }
         None

@@ -3,24 +3,25 @@
 //! Two members are enough to acknowledge a put. But one that is full cannot copy what it has missed,
 //! and so cannot regain its vote after a crash. If that happened to two, there would be no quorum
 //! for the deletes that make room. So a full member is left behind only while the others have ample
-//! room. Members say in their answers to commits when they are nearly full, and until one has,
-//! nobody is asked.
+//! room, or the rest of the cluster has room for its seat. Members say in their answers to commits when
+//! they are nearly full, and until one has, nobody is asked.
 //!
 //! An outage must not fail puts that were taken before it. So while a nearly full member is away,
-//! it is enough that the others are not, if it still took puts or its seat could go to another node.
+//! it is also enough that the others are not, if it still took puts or there is another node.
 //!
 //! A delete that frees no room is a put in this respect: its tombstone, or that of its claim, is one
 //! more entry on every member until the next seal.
 
 use std::sync::Arc;
 
-use cairn_map::{Presence, REPLICAS, Versioning};
+use cairn_map::{DiskId, Presence, REPLICAS, Versioning};
 use cairn_store::{Key, entry_bytes};
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::sync::SemaphorePermit;
 
+use super::get::Subject;
 use super::quorum_read::Goal;
 use crate::key::{self, Kind};
 use crate::message::{EntryFor, Op, Refusal, Reply, Room, Source};
@@ -37,6 +38,11 @@ pub(super) const TOMBSTONE_BYTES_AT_ONCE: usize = 512 << 10;
 const CAPACITY_PER_ALLOWANCE_BYTES: u64 = 512 << 20;
 /// An object of so many windows is far from too long for the smallest extents.
 const WINDOWS_THAT_FIT: u64 = 64;
+/// A bucket takes up to 1 KiB of every disk. At one for so much capacity, that is an eighth of the headroom.
+const CAPACITY_PER_BUCKET_BYTES: u64 = 400 << 10;
+
+/// What a member says of its room.
+type Answer = (Seat, Result<Room, Refusal>);
 
 impl Coordinator {
     /// To be held from before a delete of `key` asks for room until it has been written.
@@ -124,12 +130,24 @@ impl Coordinator {
     /// The rest of the headroom is left to the deletes by id that make room.
     pub(super) async fn require_room_to_delete(self: &Arc<Self>, key: &Key) -> Result<(), Error> {
         let purpose = EntryFor::Absence;
-        match self.keeps_replaced(key) {
-            true => {
-                self.poll_members(key, Op::RoomForEntry { key: key::top(key), purpose }, false)
-                    .await
+        let outcome = if self.keeps_replaced(key) {
+            self.poll_members(key, Op::RoomForEntry { key: key::top(key), purpose }, false).await
+        } else {
+            self.require_room_for_entry(key, purpose).await
+        };
+        let adds_marker = || {
+            key::versioning(&self.node.peek_map(), key).has_versions()
+                && Kind::Object.is_kind_of(key)
+        };
+        match outcome {
+            // Nobody has refused, and a member that is away keeps room for this marker as the others do.
+            Err(Error::Unavailable) if adds_marker() => {
+                let current =
+                    Box::pin(self.locate(&Subject::Current(key.clone()), Goal::Stat)).await?;
+                let object = current.certain(true)?.filter(|it| !it.is_marker());
+                object.map(drop).ok_or(Error::Unavailable)
             }
-            false => self.require_room_for_entry(key, purpose).await,
+            outcome => outcome,
         }
     }
 
@@ -164,6 +182,33 @@ impl Coordinator {
         self.require_room_for_entry(&key::as_kind(key, Kind::Claim), purpose).await
     }
 
+    /// Fails if a nearly full disk has its share of buckets already. It would write the new one's entry
+    /// in its catalog regardless.
+    pub(super) async fn require_room_for_bucket(self: &Arc<Self>, name: &str) -> Result<(), Error> {
+        let asked =
+            self.disks_with_their_share_of_buckets(name).into_iter().map(async |(route, seat)| {
+                let ask = Op::Room { size_bytes: 0, replaces: None };
+                self.ask_for_room(&route, seat, ask, false).await
+            });
+        let has_room = |it: &Result<Room, Refusal>| matches!(it, Ok(Room::Ample | Room::Scarce));
+        if join_all(asked).await.iter().all(has_room) { Ok(()) } else { Err(Error::Full) }
+    }
+
+    /// A seat of each, or none if the bucket `name` is not new.
+    fn disks_with_their_share_of_buckets(&self, name: &str) -> Vec<(Route, Seat)> {
+        let map = self.node.peek_map();
+        if map.bucket_named(name).is_some() {
+            return Vec::new();
+        }
+        let needed_bytes = map.buckets().count() as u64 * CAPACITY_PER_BUCKET_BYTES;
+        let small = map.disks().filter(|it| it.is_in_service() && it.capacity_bytes < needed_bytes);
+        let seated = small.filter_map(|disk| {
+            let route = Route::of_partition(&map, disk.partitions.iter().next()?)?;
+            route.seat_of(disk.id).map(|seat| (route, seat))
+        });
+        seated.collect()
+    }
+
     fn has_a_nearly_full_member(&self, route: &Route) -> bool {
         members(route).any(|seat| self.node.health.is_nearly_full(route.disks[seat].disk))
     }
@@ -179,11 +224,13 @@ impl Coordinator {
 
     async fn poll(self: &Arc<Self>, route: &Route, ask: Op) -> Result<(), Error> {
         let ask_all = |asks_tripped: bool| {
-            let ask_one = |seat| self.ask_for_room(route, seat, ask.clone(), asks_tripped);
+            let ask_one = |seat| {
+                self.ask_for_room(route, seat, ask.clone(), asks_tripped).map(move |it| (seat, it))
+            };
             let mut asked = FuturesUnordered::from_iter(members(route).map(ask_one));
             async move {
                 let mut answers = Vec::new();
-                while !answers.contains(&Ok(Room::Needless))
+                while !is_needless(&answers)
                     && let Some(answer) = asked.next().await
                 {
                     answers.push(answer);
@@ -191,35 +238,61 @@ impl Coordinator {
                 answers
             }
         };
-        let is_enough = |answers: &[_]| {
-            is_enough(answers)
-                || (lacks_only_an_absentee(answers) && self.may_outgrow_absentee(route))
-        };
         let mut answers = ask_all(false).await;
         // A breaker says whom not to wait for, and is no reason to refuse. So only a put that hangs on
         // a missing answer waits for a member that may be dead.
-        let at_best = |&it: &_| if it == Err(Refusal::Unreachable) { Ok(Room::Ample) } else { it };
-        if !is_enough(&answers) && is_enough(&Vec::from_iter(answers.iter().map(at_best))) {
-            answers = ask_all(true).await;
-        }
-        if is_enough(&answers) {
+        let at_best = |&(seat, it): &Answer| {
+            (seat, if it == Err(Refusal::Unreachable) { Ok(Room::Ample) } else { it })
+        };
+        if self.is_enough(route, &answers) {
             return Ok(());
+        } else if self.is_enough(route, &Vec::from_iter(answers.iter().map(at_best))) {
+            answers = ask_all(true).await;
+            if self.is_enough(route, &answers) {
+                return Ok(());
+            }
         }
         let mut verdict = Verdict::default();
-        answers.into_iter().filter_map(Result::err).for_each(|refusal| verdict.note(refusal));
+        answers.into_iter().filter_map(|it| it.1.err()).for_each(|refusal| verdict.note(refusal));
         Err(verdict.refusal().into())
+    }
+
+    /// Whether no room is needed, or every member has room, or two may go on without the third.
+    fn is_enough(&self, route: &Route, answers: &[Answer]) -> bool {
+        let most = |is_fit: &dyn Fn(Seat, Room) -> bool| {
+            let fit = answers.iter().filter(|(seat, it)| it.is_ok_and(|room| is_fit(*seat, room)));
+            fit.count() > REPLICAS / 2
+        };
+        // One that is behind already needs what room it has, or two could not catch up.
+        let can_carry = |seat: Seat, room| room != Room::NearlyFull || !route.disks[seat].behind;
+        let has_absentee = answers.iter().any(|it| it.1 == Err(Refusal::Unreachable));
+        is_needless(answers)
+            || answers.iter().all(|it| it.1.is_ok())
+            || most(&|_, room| room == Room::Ample)
+            || (most(&can_carry) && self.has_room_elsewhere(route))
+            || (has_absentee
+                && most(&|_, room| room != Room::NearlyFull)
+                && self.may_outgrow_absentee(route))
     }
 
     fn may_outgrow_absentee(&self, route: &Route) -> bool {
         !members(route).any(|seat| self.node.health.has_refused(route.disks[seat].disk))
-            || self.has_spare_node(route)
+            || !self.spare_disks(route).is_empty()
     }
 
-    /// Whether a node outside the partition has a disk that may be given a seat.
-    fn has_spare_node(&self, route: &Route) -> bool {
+    /// Whether most disks that could take a seat have not said that they are nearly full. Once they
+    /// have, it is the cluster that is full, and nothing would relieve a member that fell behind.
+    fn has_room_elsewhere(&self, route: &Route) -> bool {
+        let spare = self.spare_disks(route);
+        2 * spare.iter().filter(|&&it| self.node.health.is_nearly_full(it)).count() < spare.len()
+    }
+
+    /// The disks that may be given a seat, on nodes outside the partition.
+    fn spare_disks(&self, route: &Route) -> Vec<DiskId> {
         let map = self.node.peek_map();
         let seated = Vec::from_iter(members(route).map(|seat| route.disks[seat].node));
-        map.disks().any(|disk| disk.is_in_service() && !seated.contains(&disk.node))
+        let spare = map.disks().filter(|it| it.is_in_service() && !seated.contains(&it.node));
+        spare.map(|it| it.id).collect()
     }
 
     /// A member that does not answer is taken to be as it last was.
@@ -272,15 +345,6 @@ fn members(route: &Route) -> impl Iterator<Item = Seat> {
     route.seats().filter(|&seat| seat < REPLICAS && route.disks[seat].presence != Presence::GivenUp)
 }
 
-/// Whether no room is needed, or every member has room, or most have ample room.
-fn is_enough(answers: &[Result<Room, Refusal>]) -> bool {
-    let ample = answers.iter().filter(|&&room| room == Ok(Room::Ample)).count();
-    let fits = answers.iter().all(Result::is_ok) || ample > REPLICAS / 2;
-    answers.contains(&Ok(Room::Needless)) || fits
-}
-
-/// Whether one member is silent, and the others are not nearly full.
-fn lacks_only_an_absentee(answers: &[Result<Room, Refusal>]) -> bool {
-    let roomy = answers.iter().filter(|it| matches!(it, Ok(Room::Ample | Room::Scarce)));
-    roomy.count() > REPLICAS / 2 && answers.contains(&Err(Refusal::Unreachable))
+fn is_needless(answers: &[Answer]) -> bool {
+    answers.iter().any(|it| it.1 == Ok(Room::Needless))
 }

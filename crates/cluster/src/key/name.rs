@@ -4,7 +4,7 @@
 //! and what they stored can still be read and deleted.
 
 use bytes::BufMut;
-use cairn_map::{Bucket, Versioning};
+use cairn_map::{Bucket, Level, Versioning};
 use cairn_store::Key;
 
 use super::{HEAD_BYTES, Kind};
@@ -30,11 +30,8 @@ pub(super) fn checked(
         return Err(Error::KeyTooLong);
     } else if name.is_empty() && purpose != Purpose::Find {
         return Err(Error::BadName(NameFault::Empty));
-    } else if purpose == Purpose::BeginUpload {
-        check_mode(name.as_bytes(), bucket.settings.versioning)?;
-        if name.ends_with('\0') || name.contains("\0\0") {
-            return Err(Error::BadName(NameFault::NotInParts));
-        }
+    } else if purpose == Purpose::BeginUpload && (name.ends_with('\0') || name.contains("\0\0")) {
+        return Err(Error::BadName(NameFault::NotInParts));
     }
     let mut key = Vec::with_capacity(HEAD_BYTES + name.len());
     key.put_u64(bucket.id.0);
@@ -43,8 +40,9 @@ pub(super) fn checked(
     Ok(key.into())
 }
 
-/// Fails if `name` can get neither an object nor a delete marker in that mode.
-pub fn check_mode(name: &[u8], mode: Versioning) -> Result<(), Error> {
-    let is_writable = mode != Versioning::Enabled || !name.contains(&0);
+/// Fails if `name` can get neither an object nor a delete marker in that mode. Earlier releases would
+/// take the versions of a name with a zero for those of a shorter one.
+pub fn check_mode(name: &[u8], mode: Versioning, level: Level) -> Result<(), Error> {
+    let is_writable = mode != Versioning::Enabled || level >= Level::THIRD || !name.contains(&0);
     is_writable.then_some(()).ok_or(Error::BadName(NameFault::Unversionable))
 }

@@ -5,11 +5,14 @@
 
 use std::ops::Range;
 
-use cairn_map::{Map, Versioning};
+use cairn_map::{Level, Map, Versioning};
 use cairn_store::{Key, Stat};
 
-use super::{HEAD_BYTES, Kind, VERSION_TAIL_BYTES, as_kind, bucket_of, check_mode};
+use super::{HEAD_BYTES, Kind, VERSION_TAIL_BYTES, bucket_of, check_mode};
 use crate::{Error, Position, VersionId};
+
+/// UTF-8 has no byte from this one up, and every inverted position that is written begins with one.
+const ABOVE_NAMES: u8 = 0xf5;
 
 /// Where the version `id` is kept of the name whose null version is at `null`.
 pub fn register(null: &Key, id: VersionId) -> Key {
@@ -58,23 +61,26 @@ pub(crate) fn is_top(key: &[u8]) -> bool {
     version_id(key) == VersionId::Own(Position::TOP)
 }
 
-/// Where the versions with ids are kept of the names in a range of null versions.
-pub(crate) fn versions_in(nulls: &Range<Key>) -> Range<Key> {
-    let from = |null: &Key| match null.iter().skip(HEAD_BYTES).position(|&it| it == 0) {
-        Some(at) => as_kind(&[&null[..HEAD_BYTES + at], &[1]].concat(), Kind::Version),
-        // The range of a whole bucket ends at the next kind.
-        None => {
-            let mut key = null.to_vec();
-            key.iter_mut().skip(HEAD_BYTES - 1).take(1).for_each(|it| *it |= Kind::Version as u8);
-            key.into()
-        }
+/// A range with all versions with ids of the names in a range of null versions. Where names have zeros
+/// it may have others too, so read it through a [`VersionCursor`](super::VersionCursor).
+pub(super) fn versions_in(nulls: &Range<Key>) -> Range<Key> {
+    let end = match nulls.end.iter().skip(HEAD_BYTES).position(|&it| it == 0) {
+        Some(at) => among_versions(&nulls.end[..HEAD_BYTES + at], &[1]),
+        None => among_versions(&nulls.end, &[]),
     };
-    from(&nulls.start)..from(&nulls.end)
+    among_versions(&nulls.start, &[])..end
 }
 
-/// The same of one name.
+/// Where the versions with ids are kept of one name.
 pub fn versions_of(null: &Key) -> Range<Key> {
-    versions_in(&(null.clone()..super::successor(null)))
+    among_versions(null, &[0, ABOVE_NAMES])..among_versions(null, &[1])
+}
+
+fn among_versions(null: &[u8], tail: &[u8]) -> Key {
+    let mut key = [null, tail].concat();
+    // The range of a whole bucket ends at the next kind.
+    key.iter_mut().skip(HEAD_BYTES - 1).take(1).for_each(|it| *it |= Kind::Version as u8);
+    key.into()
 }
 
 /// The mode of the bucket of `key`.
@@ -89,17 +95,20 @@ pub(crate) fn id_of_write(
     key: &[u8],
     mode: Versioning,
     position: Position,
+    level: Level,
 ) -> Result<VersionId, Error> {
     if mode != Versioning::Enabled || !Kind::Object.is_kind_of(key) {
         return Ok(VersionId::Null);
+    } else if !position.to_bytes()[0] < ABOVE_NAMES {
+        // Such an epoch takes thousands of rebuilds of the registry.
+        return Err(Error::Unavailable);
     }
-    check_mode(&key[HEAD_BYTES..], mode).map(|()| VersionId::Own(position))
+    check_mode(&key[HEAD_BYTES..], mode, level).map(|()| VersionId::Own(position))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::key::{beyond, successor};
 
     fn null(name: &str) -> Key {
         [&[1; HEAD_BYTES - 1][..], &[Kind::Object as u8], name.as_bytes()].concat().into()
@@ -115,20 +124,5 @@ mod tests {
         assert!(keys.map(|(name, counter)| register(&null(name), id(counter))).is_sorted());
         let key = register(&null("a"), id(7));
         assert_eq!((null_of(&key), version_id(&key)), (null("a"), id(7)));
-    }
-
-    #[test]
-    fn a_range_of_names_has_the_versions_of_just_those_names() {
-        let names = ["a", "a\u{1}", "a/", "ab", "b"].map(null);
-        let mut bounds = Vec::from(["", "a\0x", "\0"].map(null));
-        bounds.extend(names.iter().flat_map(|it| [it.clone(), successor(it), beyond(it)]));
-        bounds.push(beyond(&null("")));
-        for (start, end) in bounds.iter().flat_map(|it| bounds.iter().map(move |end| (it, end))) {
-            let range = start.clone()..end.clone();
-            for name in &names {
-                let has_it = versions_in(&range).contains(&register(name, id(1)));
-                assert_eq!(has_it, range.contains(name), "{name:?} in {range:?}");
-            }
-        }
     }
 }

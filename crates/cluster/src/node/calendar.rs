@@ -8,7 +8,8 @@
 //! unless other nodes have counted through it.
 //!
 //! The count follows clocks that go back. But a date from those would soon seem old, so for a day a node
-//! also remembers the time that they have left, and [dates](Node::date_by) by that. It is saved with the count.
+//! also remembers the time that they have left, and [takes no date](Node::date_by) from them. That time is
+//! saved with the count.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,12 +19,17 @@ use cairn_map::{Day, Rule};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::clock::{ClusterTime, MAX_LEAD_MS, medians};
-use crate::message::{Reply, Request};
+use super::clock::{CLOCKS, ClusterTime, MANY_CLOCKS, MAX_LEAD_MS, medians};
+use crate::message::{Reply, Request, TimeLimit};
 use crate::{Error, Instant, Node};
 
 /// The clocks may gain [`MAX_LEAD_MS`] a day on the steady clock, which is one part in so many.
 const DRIFT: u64 = Day::REAL.0.as_millis() as u64 / MAX_LEAD_MS;
+
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+/// For so long, clocks that have borne out a leap ahead are not asked again.
+const CONFIRMATION_LASTS: Duration = Duration::from_secs(10);
 
 /// For the operator.
 pub(crate) const LEAP_WARNING: &str = "the nodes' clocks have leapt ahead, or most nodes were off, so \
@@ -72,6 +78,8 @@ pub struct TimeCount {
     limit_ms: u64,
     leap: Option<Leap>,
     anchor: Option<Anchor>,
+    /// A count may have begun in a leap. It vouches for no time until it has lasted as long as one must.
+    proven_in: Duration,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,11 +101,11 @@ struct Anchor {
 impl TimeCount {
     fn up_to(limit_ms: u64) -> Self {
         let trusted_ms = limit_ms.saturating_sub(MAX_LEAD_MS);
-        Self { trusted_ms, limit_ms, leap: None, anchor: None }
+        Self { trusted_ms, limit_ms, leap: None, anchor: None, proven_in: Duration::ZERO }
     }
 
     fn believe_up_to(&mut self, limit_ms: u64) {
-        *self = Self { anchor: self.anchor, ..Self::up_to(limit_ms) };
+        *self = Self { anchor: self.anchor, proven_in: self.proven_in, ..Self::up_to(limit_ms) };
     }
 
     fn after(self, elapsed: Duration) -> Self {
@@ -113,6 +121,7 @@ impl TimeCount {
                 .anchor
                 .filter(|it| elapsed < it.lapses_in)
                 .map(|it| Anchor { time_ms: later(it.time_ms), lapses_in: it.lapses_in - elapsed }),
+            proven_in: self.proven_in.saturating_sub(elapsed),
         }
     }
 
@@ -149,6 +158,12 @@ pub(super) struct Calendar {
     count: Mutex<Option<(TimeCount, Instant)>>,
     /// The upper median that was last read, less what the steady clock showed then; or 0.
     latest_origin_ms: AtomicU64,
+    /// The same, from the last reading that was neither split nor outvoted. It is not saved, so no outage
+    /// has set it back.
+    agreed_origin_ms: AtomicU64,
+    /// The time that many clocks last bore out, and when.
+    confirmed: Mutex<Option<(u64, Instant)>>,
+    warned_of_contest: Mutex<Option<Instant>>,
 }
 
 impl Node {
@@ -160,6 +175,9 @@ impl Node {
         let origin_ms = time.latest_ms.saturating_sub(self.now().0.as_millis() as u64);
         self.calendar.latest_origin_ms.store(origin_ms, Relaxed);
         let count = self.count_with(time, day.0.min(self.config.leap_wait)).await;
+        if !time.is_split() && !self.is_outvoted(time.latest_ms).await {
+            self.calendar.agreed_origin_ms.store(origin_ms, Relaxed);
+        }
         let now_ms = if !obeys(Rule::ExpiryByClusterTime) || !obeys(Rule::RetentionByClusterTime) {
             self.env.runtime.wall_ms()
         } else if !obeys(Rule::ExpiryWaitsOutLeaps) {
@@ -172,23 +190,123 @@ impl Node {
 
     /// About what [`ClusterTime::latest_ms`] would be now, but for a leap back. It costs no call.
     pub(crate) fn latest_time_ms(&self) -> u64 {
-        let shown_ms = match self.calendar.latest_origin_ms.load(Relaxed) {
-            0 => self.env.runtime.wall_ms(),
-            origin_ms => origin_ms.saturating_add(self.now().0.as_millis() as u64),
-        };
-        self.before_leap_back_ms(shown_ms).unwrap_or(shown_ms)
+        let own_ms = self.env.runtime.wall_ms();
+        let shown_ms = self.counted_from(&self.calendar.latest_origin_ms).unwrap_or(own_ms);
+        // The anchor has stood still for as long as this node was off.
+        self.before_leap_back_ms(shown_ms).map_or(shown_ms, |it| it.max(own_ms))
     }
 
-    /// The date for what is made while most clocks show `shown_ms`. It costs no call.
+    fn counted_from(&self, origin_ms: &AtomicU64) -> Option<u64> {
+        let origin_ms = origin_ms.load(Relaxed);
+        (origin_ms != 0).then(|| origin_ms.saturating_add(self.now().0.as_millis() as u64))
+    }
+
+    /// The date of what is made now, given the clocks that were `heard`.
     ///
-    /// They are overruled if they have leapt back and this node's clock has not. If that has too,
-    /// they may all have been put right, and a date from before would lock a version for too long.
-    pub(crate) fn date_by(&self, shown_ms: u64) -> u64 {
-        let has_stayed = |_: &u64| self.before_leap_back_ms(self.env.runtime.wall_ms()).is_none();
-        self.before_leap_back_ms(shown_ms).filter(has_stayed).unwrap_or(shown_ms)
+    /// There is none if the cluster's clocks have gone back and this node's has not. Either they have gone
+    /// wrong, and their date would have things expire early, or they were put right, and its own is false.
+    /// Nor is there one if they are split, unless this node's half is known to have kept time, or if the
+    /// few that were heard have leapt ahead of the rest.
+    pub(crate) async fn date_by(self: &Arc<Self>, heard: ClusterTime) -> Result<u64, Error> {
+        let mut time = heard;
+        if self.contests(time.latest_ms) {
+            time = Box::pin(self.cluster_time()).await?;
+            if self.contests(time.earliest_ms) {
+                return Err(self.refuse_date(
+                    "most clocks have gone back and this node's has not, so it refuses writes that \
+                     need a date; put the wrong clocks right",
+                ));
+            }
+        }
+        if !time.is_split() {
+            if self.is_outvoted(time.latest_ms).await {
+                return Err(self.refuse_date(
+                    "some clocks are far ahead of the rest, so this node refuses writes that they \
+                     would date; put the wrong clocks right",
+                ));
+            }
+            return Ok(time.latest_ms);
+        }
+        // The half that has leapt may have been put right, so this node does not overrule its own clock.
+        let is_own = |it: &u64| it.abs_diff(self.env.runtime.wall_ms()) <= MAX_LEAD_MS;
+        Box::pin(self.break_tie(time)).await.filter(is_own).ok_or_else(|| {
+            self.refuse_date(
+                "the clocks in reach are evenly split, so this node refuses writes that need a \
+                 date; put the wrong clocks right, or start every node",
+            )
+        })
     }
 
-    fn before_leap_back_ms(&self, shown_ms: u64) -> Option<u64> {
+    /// Whether most clocks are far behind `shown_ms`, or half are and the others may have leapt. They are
+    /// asked only if it is far ahead of the count, which a wrong reading does not move ahead.
+    async fn is_outvoted(self: &Arc<Self>, shown_ms: u64) -> bool {
+        let is_behind = |time_ms: u64| time_ms.saturating_add(MAX_LEAD_MS) < shown_ms;
+        if !self.time_count().is_some_and(|it| is_behind(it.trusted_ms))
+            || !self.confirmed_ms().is_none_or(is_behind)
+        {
+            return false;
+        }
+        let Ok(time) = Box::pin(self.read_clocks(MANY_CLOCKS)).await else { return false };
+        if time.is_split() && !self.has_later_half_kept_time(time) {
+            return is_behind(time.earliest_ms);
+        }
+        *self.calendar.confirmed.lock() = Some((time.latest_ms, self.now()));
+        is_behind(time.latest_ms)
+    }
+
+    fn confirmed_ms(&self) -> Option<u64> {
+        let (time_ms, at) = (*self.calendar.confirmed.lock())?;
+        let age = self.now() - at;
+        (age < CONFIRMATION_LASTS).then(|| time_ms.saturating_add(age.as_millis() as u64))
+    }
+
+    /// Whether a clock that shows this has not leapt since the clocks last agreed.
+    fn has_stayed(&self, shown_ms: u64) -> bool {
+        let agreed_ms = self.counted_from(&self.calendar.agreed_origin_ms);
+        agreed_ms.is_some_and(|it| it.abs_diff(shown_ms) <= MAX_LEAD_MS)
+    }
+
+    fn has_later_half_kept_time(&self, split: ClusterTime) -> bool {
+        self.has_stayed(split.latest_ms) || self.has_leapt_back(split.earliest_ms)
+    }
+
+    /// The side of a `split` that has kept time, if the other is known to have leapt.
+    async fn break_tie(self: &Arc<Self>, split: ClusterTime) -> Option<u64> {
+        let ClusterTime { earliest_ms, latest_ms } = split;
+        if self.has_later_half_kept_time(split) {
+            return Some(latest_ms);
+        } else if !self.has_stayed(earliest_ms) {
+            return None;
+        }
+        // Too early a date destroys data, and both clocks of a machine stand still while it is
+        // suspended. So the others' counts must deny the later time too.
+        let (asked, limits) = (self.now(), self.time_limits().await);
+        let now_ms = earliest_ms + (self.now() - asked).as_millis() as u64;
+        let denies = |limit: &Option<TimeLimit>| limit.is_some_and(|it| it.limit_ms < latest_ms);
+        (limits.len() >= 2 && limits.iter().all(denies)).then_some(now_ms)
+    }
+
+    /// The error for a write that the clocks leave in doubt. The log gives the `reason`.
+    pub(crate) fn refuse_date(&self, reason: &str) -> Error {
+        let mut warned = self.calendar.warned_of_contest.lock();
+        if warned.is_none_or(|it| self.now() - it >= WARNING_INTERVAL) {
+            *warned = Some(self.now());
+            tracing::warn!(path = "date-contested", "{reason}");
+        }
+        Error::Unavailable
+    }
+
+    fn contests(&self, shown_ms: u64) -> bool {
+        self.has_leapt_back(shown_ms) && !self.has_leapt_back(self.env.runtime.wall_ms())
+    }
+
+    /// Whether a clock that shows this is far behind a time that was trusted within the last day.
+    pub(crate) fn has_leapt_back(&self, shown_ms: u64) -> bool {
+        self.before_leap_back_ms(shown_ms).is_some()
+    }
+
+    /// That time.
+    pub(crate) fn before_leap_back_ms(&self, shown_ms: u64) -> Option<u64> {
         self.time_count()?.before_leap_back_ms(shown_ms)
     }
 
@@ -197,32 +315,52 @@ impl Node {
         self.calendar.count.lock().map(|(count, at)| count.after(self.whole_ms() - at))
     }
 
-    /// Goes on from what an earlier process has saved.
+    /// Goes on from a count that was saved.
     pub(crate) fn resume_time_count(&self, saved: Option<TimeCount>) {
         *self.calendar.count.lock() = saved.map(|it| (it, self.whole_ms()));
     }
 
-    /// The latest time that this node would believe.
-    pub(crate) fn time_limit_ms(&self) -> Option<u64> {
-        self.time_count().map(|it| it.limit_ms)
+    /// The first count of a node that cannot ask for others, as it is upgraded from a release that kept none.
+    /// That believed its clocks, so the time at which it last ran will do.
+    pub(crate) fn count_for_upgrade(&self, last_ran_ms: Option<u64>) -> Option<TimeCount> {
+        if self.may_send(&Request::TimeLimit) {
+            return None;
+        }
+        let limit_ms = self.oldest_bucket_ms().max(last_ran_ms)?.saturating_add(MAX_LEAD_MS);
+        let proven_in = self.config.lifecycle_day.0.min(self.config.leap_wait);
+        Some(TimeCount { proven_in, ..TimeCount::up_to(limit_ms) })
+    }
+
+    pub(crate) fn time_limit(&self) -> Option<TimeLimit> {
+        let count = self.time_count()?;
+        Some(TimeLimit { limit_ms: count.limit_ms, is_proven: count.proven_in.is_zero() })
+    }
+
+    /// Those of this node and a few others, or none if they cannot be asked yet.
+    async fn time_limits(self: &Arc<Self>) -> Vec<Option<TimeLimit>> {
+        if !self.may_send(&Request::TimeLimit) {
+            return Vec::new();
+        }
+        let reading = |reply| if let Reply::TimeLimit(it) = reply { Some(it) } else { None };
+        self.poll(CLOCKS, || Request::TimeLimit, reading, self.time_limit(), |_, _| false).await
     }
 
     async fn count_with(self: &Arc<Self>, time: ClusterTime, wait: Duration) -> TimeCount {
-        let (own_ms, mut limits_ms) = (self.time_limit_ms(), Vec::new());
-        if own_ms < Some(time.earliest_ms) && self.may_send(&Request::TimeLimit) {
-            let reading = |reply| if let Reply::TimeLimit(it) = reply { Some(it) } else { None };
-            limits_ms = self.poll(|| Request::TimeLimit, reading, own_ms, |_, _| false).await;
-        }
-        let unchecked_ms = time.latest_ms.saturating_add(MAX_LEAD_MS);
+        let is_believed = self.time_limit().is_some_and(|it| it.limit_ms >= time.earliest_ms);
+        let limits = if is_believed { Vec::new() } else { self.time_limits().await };
+        let proven =
+            |limit: &Option<TimeLimit>| limit.filter(|it| it.is_proven).map(|it| it.limit_ms);
+        let mut proven_ms = Vec::from_iter(limits.iter().map(proven));
+        proven_ms.sort_unstable();
         let (mut kept, now) = (self.calendar.count.lock(), self.whole_ms());
         let mut count = match *kept {
             Some((count, at)) => count.after(now - at),
-            // A new node must not believe a leap that another is waiting out.
             None => {
-                TimeCount::up_to(limits_ms.iter().flatten().copied().fold(unchecked_ms, u64::min))
+                let limit_ms = self.first_limit_ms(time, &limits);
+                TimeCount { proven_in: wait, ..TimeCount::up_to(limit_ms) }
             }
         };
-        if let Some([Some(limit_ms), _]) = medians(&limits_ms)
+        if let Some([Some(limit_ms), _]) = medians(&proven_ms)
             && limit_ms >= time.earliest_ms
         {
             count.believe_up_to(limit_ms);
@@ -233,6 +371,21 @@ impl Node {
             tracing::warn!(path = "clocks-leapt", "{LEAP_WARNING}");
         }
         kept.insert((count, now)).0
+    }
+
+    /// Where a new count begins. It must not believe a leap that another node is waiting out.
+    ///
+    /// If all counts are lost, the oldest bucket's date stands in for them, as if the nodes had been
+    /// off since. A newer one may be of this very leap.
+    fn first_limit_ms(&self, time: ClusterTime, limits: &[Option<TimeLimit>]) -> u64 {
+        let counted_ms = limits.iter().flatten().map(|it| it.limit_ms).min();
+        let known_ms = self.oldest_bucket_ms().filter(|_| counted_ms.is_none());
+        let start_ms = time.latest_ms.min(known_ms.unwrap_or(u64::MAX));
+        start_ms.saturating_add(MAX_LEAD_MS).min(counted_ms.unwrap_or(u64::MAX))
+    }
+
+    fn oldest_bucket_ms(&self) -> Option<u64> {
+        self.peek_map().buckets().map(|it| it.created_ms).filter(|&it| it > 0).min()
     }
 
     /// The steady clock, cut so that the count loses no fractions from one reading to the next.

@@ -13,7 +13,9 @@ use crate::message::{Reply, Request};
 use crate::{Error, Node};
 
 /// How many clocks are asked, this node's included.
-const CLOCKS: usize = 5;
+pub(super) const CLOCKS: usize = 5;
+/// The same, to check a time that has leapt ahead. A wrong minority may be most of a few.
+pub(super) const MANY_CLOCKS: usize = MAX_TRIES + 1;
 /// How many nodes in service are tried in place of those that fail, and then how many others.
 const MAX_TRIES: usize = 16;
 /// Once most of them are this close, the rest are not waited for.
@@ -33,6 +35,19 @@ pub struct ClusterTime {
     pub latest_ms: u64,
 }
 
+impl ClusterTime {
+    /// That of one or more readings.
+    pub(crate) fn of(sorted_ms: &[u64]) -> Self {
+        let [earliest_ms, latest_ms] = medians(sorted_ms).unwrap_or([sorted_ms[0]; 2]);
+        Self { earliest_ms, latest_ms }
+    }
+
+    /// Whether half of the clocks are far from the other half.
+    pub(crate) fn is_split(self) -> bool {
+        self.latest_ms - self.earliest_ms > MAX_LEAD_MS
+    }
+}
+
 /// The lower and the upper median of two or more readings.
 pub(super) fn medians<T: Copy>(sorted: &[T]) -> Option<[T; 2]> {
     let count = sorted.len();
@@ -42,17 +57,24 @@ pub(super) fn medians<T: Copy>(sorted: &[T]) -> Option<[T; 2]> {
 impl Node {
     /// Reads the clocks of a few nodes. It fails if no other node answers.
     pub async fn cluster_time(self: &Arc<Self>) -> Result<ClusterTime, Error> {
+        self.read_clocks(CLOCKS).await
+    }
+
+    /// The same for up to `count` nodes.
+    pub(super) async fn read_clocks(self: &Arc<Self>, count: usize) -> Result<ClusterTime, Error> {
         let reading = |reply| if let Reply::Clock(wall_ms) = reply { Some(wall_ms) } else { None };
         let agree = |low, high| high - low <= AGREEMENT_MS;
-        let found = self.poll(|| Request::Clock, reading, self.env.runtime.wall_ms(), agree).await;
+        let own_ms = self.env.runtime.wall_ms();
+        let found = self.poll(count, || Request::Clock, reading, own_ms, agree).await;
         let [earliest_ms, latest_ms] = medians(&found).ok_or(Error::Unavailable)?;
         Ok(ClusterTime { earliest_ms, latest_ms })
     }
 
-    /// This node's `own` reading and those of a few others, sorted. Once the lowest and the highest of
-    /// most of them `agree`, the rest are not waited for.
+    /// This node's `own` reading and those of others, up to `count` in all, sorted. Once the lowest and the
+    /// highest of most of them `agree`, the rest are not waited for.
     pub(super) async fn poll<T: Ord + Copy>(
         self: &Arc<Self>,
+        count: usize,
         request: fn() -> Request,
         reading: fn(Reply) -> Option<T>,
         own: T,
@@ -61,7 +83,7 @@ impl Node {
         let read = |peer| self.call(peer, request()).map(move |it| it.ok().and_then(reading));
         let mut peers =
             self.peers().sample(MAX_TRIES, self.env.runtime.random()).into_iter().map(read);
-        let mut calls: FuturesUnordered<_> = peers.by_ref().take(CLOCKS - 1).collect();
+        let mut calls: FuturesUnordered<_> = peers.by_ref().take(count - 1).collect();
         let majority = calls.len().div_ceil(2) + 1;
         let mut readings = vec![own];
         let mut alarm = self.now() + self.config.behind_after;

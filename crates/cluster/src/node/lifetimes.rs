@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cairn_map::{Day, Rule};
 
-use super::clock::medians;
+use super::clock::{CLOCKS, medians};
 use crate::Node;
 use crate::message::{Reply, Request};
 
@@ -45,6 +45,6 @@ impl Node {
     ) -> Option<[Duration; 2]> {
         self.may_send(&request()).then_some(())?;
         let reading = |reply| if let Reply::Lifetime(it) = reply { Some(it) } else { None };
-        medians(&self.poll(request, reading, own, |low, high| low == high).await)
+        medians(&self.poll(CLOCKS, request, reading, own, |low, high| low == high).await)
     }
 }

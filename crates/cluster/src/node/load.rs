@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::counters::Event;
 use crate::policy::tuning::{LARGE_SHARE, SHED_HOLD_TIME};
-use crate::policy::{Monitor, Share, Signal};
+use crate::policy::{Monitor, Promise, Share, Signal};
 use crate::route::Seat;
 use crate::{Error, Node};
 
@@ -49,12 +49,21 @@ impl Node {
         waiting
     }
 
+    /// Counts a large put of `bytes` against new writes, until the result is dropped.
+    pub(crate) fn expect_body(&self, bytes: u64) -> Option<Promise> {
+        self.is_large(bytes).then(|| self.admission.promise(bytes, self.now()))
+    }
+
+    fn is_large(&self, bytes: u64) -> bool {
+        bytes > self.config.window_bytes / LARGE_SHARE
+    }
+
     /// Fails if a large write of `key` that was admitted should not send its `bytes` after all.
     ///
     /// Many are admitted before the first of them has reached the queue of commits. And other nodes
     /// fill the same disks' queues, so those may be full while that one is short.
     pub(crate) fn admit_commit(&self, key: &[u8], bytes: u64) -> Result<(), Error> {
-        if bytes <= self.config.window_bytes / LARGE_SHARE {
+        if !self.is_large(bytes) {
             return Ok(());
         }
         let (route, now) = (self.route(key), self.now());

@@ -14,28 +14,6 @@ use crate::message::{LeaseId, Op, Opener, Refusal, Reply, Request, Response};
 use crate::policy::Cost;
 use crate::route::{MAX_SEATS, Route, Seat};
 
-/// An open whose lease is released if it is dropped before its answer has been taken.
-struct Opening<'a> {
-    node: &'a Arc<Node>,
-    route: &'a Route,
-    seat: Seat,
-    answer: Option<BoxFuture<'static, Response>>,
-}
-
-impl Drop for Opening<'_> {
-    fn drop(&mut self) {
-        let Some(answer) = self.answer.take() else { return };
-        let (node, route, seat) = (self.node.clone(), self.route.clone(), self.seat);
-        self.node.spawn(async move {
-            if let Ok(Reply::Opened(_, Some(contents))) = answer.await
-                && let Some(lease) = contents.lease
-            {
-                node.release(&route, seat, lease);
-            }
-        });
-    }
-}
-
 impl Node {
     /// Calls one member, with no time limit.
     pub(crate) fn ask(
@@ -45,12 +23,14 @@ impl Node {
         op: Op,
     ) -> BoxFuture<'static, Response> {
         let (member, target) = (&route.disks[seat], route.target(seat));
-        let to = member.node;
+        let (to, is_open) = (member.node, matches!(op, Op::Open { .. }));
         // A disk that is behind may be hung, and its node's other disks would wait for it each time.
-        match batches::is_gathering(&op) && member.presence == Presence::Up && !member.excused {
+        let is_prompt = member.presence == Presence::Up && !member.excused;
+        let answer = match batches::is_gathering(&op) && is_prompt {
             true => batches::gather(to, target, op),
             false => self.call(to, Request::Replica(target, op)),
-        }
+        };
+        if is_open { self.guard_open(to, target, answer) } else { answer }
     }
 
     /// The same for a caller that may not poll the answer for long. A call to this node's own disk
@@ -102,22 +82,6 @@ impl Node {
         }
     }
 
-    /// [`ask_once`](Self::ask_once) for an `open` whose caller may be dropped meanwhile. Only the answer
-    /// names the lease, which would keep a replaced version on the member's disk for its whole term.
-    pub(crate) async fn open_or_release(
-        self: &Arc<Self>,
-        route: &Route,
-        seat: Seat,
-        open: Op,
-    ) -> Response {
-        let (node, owned_route) = (self.clone(), route.clone());
-        let answer = Box::pin(async move { node.ask_once(&owned_route, seat, open).await });
-        let mut opening = Opening { node: self, route, seat, answer: None };
-        let response = opening.answer.insert(answer).await;
-        opening.answer = None;
-        response
-    }
-
     /// Done when the disk in `seat` falls silent, is given up, is lost or leaves the partition. A
     /// background call has a long time limit, and a disk's repairs would all wait that long behind one
     /// that cannot be answered.
@@ -166,8 +130,36 @@ impl Node {
 
     /// Tells a member that a lease is no longer needed. If it never hears, the lease expires.
     pub(crate) fn release(self: &Arc<Self>, route: &Route, seat: Seat, lease: LeaseId) {
-        let (node, route) = (self.clone(), route.clone());
-        self.spawn(async move { drop(node.ask_once(&route, seat, Op::Release { lease }).await) });
+        self.release_at(route.disks[seat].node, route.target(seat), lease);
+    }
+
+    /// What `work` gives. While it is late, as it is if a member hangs, `hedge` is tried beside it again
+    /// and again, and may give the outcome first.
+    pub(crate) async fn hedged<T, H: Future<Output = Option<T>>>(
+        &self,
+        work: impl Future<Output = T>,
+        hedge: impl Fn() -> H,
+    ) -> T {
+        let hedging = async {
+            loop {
+                self.env.runtime.sleep(self.config.lock_silence()).await;
+                if let Some(outcome) = Box::pin(hedge()).await {
+                    return outcome;
+                }
+            }
+        };
+        select(pin!(work), pin!(hedging)).await.factor_first().0
+    }
+
+    /// Whether `member` is unlikely to answer.
+    pub(crate) fn seems_away(&self, member: &Member) -> bool {
+        member.presence != Presence::Up
+            || self.health.breaker(member.disk, Cost::Memory).is_tripped()
+    }
+
+    /// Whether that is so of any member of `key`.
+    pub(crate) fn misses_a_member(&self, key: &[u8]) -> bool {
+        self.route(key).is_ok_and(|it| it.seats().any(|seat| self.seems_away(&it.disks[seat])))
     }
 
     /// The seats in the order in which to ask them: by `rotation`, the unhealthy ones last.

@@ -131,6 +131,12 @@ impl FromTombstone for StampNote {
     }
 }
 
+impl FromTombstone for Cover {
+    fn from_tombstone(_: Version) -> Option<Self> {
+        None
+    }
+}
+
 impl FromTombstone for LateArrivals {
     fn from_tombstone(_: Version) -> Option<Self> {
         None

@@ -45,7 +45,11 @@ pub trait Name: Sized {
 
 /// The note of a kind of which a disk has one at most.
 pub async fn read<N: Note<Name = ()>>(store: &Handle) -> Result<Option<N>, Error> {
-    store.note(N::key(&())).await?.as_ref().map(decode).transpose()
+    read_one(store, &()).await
+}
+
+pub(crate) async fn read_one<N: Note>(store: &Handle, name: &N::Name) -> Result<Option<N>, Error> {
+    store.note(N::key(name)).await?.as_ref().map(decode).transpose()
 }
 
 /// All of one kind, in the order of their names. It leaves out those in a lost leaf of the index.
@@ -74,16 +78,29 @@ pub async fn forget<N: Note>(store: &Handle, name: &N::Name) -> Result<(), Error
 }
 
 async fn scan<N: Note>(store: &Handle) -> Result<Vec<(N::Name, Noted)>, Error> {
-    let prefix = key::local(N::PREFIX);
-    let (mut found, mut next) = (Vec::new(), Some(prefix.clone()));
+    let (mut found, mut next) = (Vec::new(), Some(start::<N>()));
     while let Some(start) = next {
-        let page = store.notes(start, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
-        let name =
-            |(key, noted): (Key, _)| Some((Name::from_bytes(key.slice(prefix.len()..))?, noted));
-        found.extend(page.entries.into_iter().filter_map(name));
-        next = page.next;
+        let more;
+        (more, next) = page::<N>(store, start).await?;
+        found.extend(more);
     }
     Ok(found)
+}
+
+/// Where the first [`page`] of a kind starts.
+pub(crate) fn start<N: Note>() -> Key {
+    key::local(N::PREFIX)
+}
+
+/// Some notes of one kind, and where the next page starts.
+pub(crate) async fn page<N: Note>(
+    store: &Handle,
+    from: Key,
+) -> Result<(Vec<(N::Name, Noted)>, Option<Key>), Error> {
+    let prefix = start::<N>();
+    let page = store.notes(from, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
+    let name = |(key, noted): (Key, _)| Some((Name::from_bytes(key.slice(prefix.len()..))?, noted));
+    Ok((page.entries.into_iter().filter_map(name).collect(), page.next))
 }
 
 fn version_of(note: &impl Note) -> Version {

@@ -47,6 +47,7 @@ macro_rules! notes {
 notes! {
     // Kind          Prefix         Name                 Rank
     CatalogPiece     b"catalog/"    Bytes,               |_| (0, 0);
+    Cover            b"covered/"    Bytes,               |it| (it.sequence, 0);
     DeletedDate      b"deleted/"    u16,                 |it| (it.sequence, 0);
     FloorRise        b"floor"       (),                  |it| (it.0.0, 0);
     FloorNote        b"floors/"     (u32, PartitionId),  |it| (it.sequence, 0);
@@ -126,6 +127,19 @@ pub struct Heard(pub Epoch);
 /// Its name is that of a node of the cluster (`recovery/known_nodes.rs`).
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KnownNode;
+
+/// Since when a version has been noncurrent (`maintenance/lifecycle/covers.rs`). Its name is that version's key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cover {
+    /// Rises with each write of this note.
+    pub sequence: u64,
+    /// The version's position, as a null version may be replaced.
+    pub heir: [u8; 32],
+    /// The position of one above it. The note holds while that exists.
+    pub witness: [u8; 32],
+    /// Since 1970.
+    pub since_ms: u64,
+}
 
 /// The versions of one partition that came on a later day than that of their date (`replica/arrivals.rs`).
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

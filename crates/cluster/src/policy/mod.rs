@@ -22,7 +22,7 @@ mod straggler;
 pub(crate) mod tuning;
 
 pub(crate) use self::admission::AdmissionControl;
-pub(crate) use self::admission::{DiskLoad, Queued, Slot, Work};
+pub(crate) use self::admission::{DiskLoad, Promise, Queued, Slot, Work};
 pub(crate) use self::backoff::Backoff;
 pub use self::budget::{Budget, Share};
 pub(crate) use self::circuit_breaker::CircuitBreaker;

@@ -54,6 +54,9 @@ pub const STEADY_REFUSALS: Duration = ms(250);
 /// The most that a wait is put down to distance. With more, slow disks would pass for distant
 /// peers, and load that grew slowly enough would never be shed.
 pub const MAX_BASE_WAIT: Duration = ms(200);
+/// A commit in a long queue gets at most so many more of the quorum's timeouts. With more, a client's
+/// own timeout would come first.
+pub const MAX_EXTRA_TIMEOUTS: u32 = 4;
 /// Throughput is averaged over about this long. Less would follow each batch of answers.
 pub const THROUGHPUT_WINDOW: Duration = ms(400);
 /// A node that sheds begins a long body only while one part in so many of its memory for bodies is

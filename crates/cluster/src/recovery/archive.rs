@@ -8,7 +8,7 @@ use cairn_map::{DiskId, Epoch};
 use futures::future::BoxFuture;
 
 use crate::jobs::Blocker;
-use crate::{RestoreGuard, TimeCount};
+use crate::{Node, RestoreGuard, TimeCount};
 
 /// A map of so many partitions is saved at most once in each reporting period; a larger one, less
 /// often in proportion.
@@ -20,6 +20,10 @@ const LEAST_TIME_COUNT_PERIOD: Duration = Duration::from_secs(1);
 
 /// How far each of a node's disks is known to have flushed.
 pub type FlushCounts = Vec<(DiskId, u64)>;
+
+/// Under this id, which no disk has, the saved counts give an epoch. They lack no flush that a disk has
+/// acknowledged or shown in a later opening. An [`Archive`] that may have lost its last save leaves it out.
+pub const NOTED_SINCE: DiskId = DiskId(0);
 
 /// Somewhere apart from the disks to keep a few small things. The map holds the access keys, so keep
 /// it private.
@@ -48,11 +52,35 @@ pub trait Archive: Send + Sync + 'static {
     /// Replaces it atomically. Nothing waits for this.
     fn save_settled(&self, disk: DiskId, record: Vec<u8>) -> BoxFuture<'_, Result<(), String>>;
 
+    /// What the node's clock showed when an earlier process last saved anything, if that is known.
+    fn last_written_ms(&self) -> Option<u64> {
+        None
+    }
+
     /// The last count of the time saved.
     fn load_time(&self) -> BoxFuture<'_, Option<TimeCount>>;
 
     /// Replaces it atomically. Nothing waits for this: an older count only makes expiry late.
     fn save_time(&self, count: TimeCount) -> BoxFuture<'_, Result<(), String>>;
+}
+
+impl Node {
+    /// Call it before anything else is saved, as that hides when an earlier release last ran.
+    pub(crate) async fn load_time_count(&self, archive: &dyn Archive) {
+        let saved = archive.load_time().await;
+        self.resume_time_count(saved.or_else(|| self.count_for_upgrade(archive.last_written_ms())));
+        if saved.is_none() {
+            self.save_time_count(archive).await;
+        }
+    }
+
+    async fn save_time_count(&self, archive: &dyn Archive) {
+        if let Some(count) = self.time_count()
+            && let Err(error) = archive.save_time(count).await
+        {
+            tracing::warn!("cannot save the time in `state_dir`: {error}");
+        }
+    }
 }
 
 impl RestoreGuard {
@@ -61,11 +89,7 @@ impl RestoreGuard {
         let period = self.node.config.lifecycle_day.0 / TIME_COUNTS_PER_DAY;
         loop {
             let is_read = Box::pin(self.node.trusted_time()).await.is_ok();
-            if let Some(count) = self.node.time_count()
-                && let Err(error) = self.archive.save_time(count).await
-            {
-                tracing::warn!("cannot save the time in `state_dir`: {error}");
-            }
+            self.node.save_time_count(&*self.archive).await;
             let pause = if is_read { period } else { Duration::ZERO };
             self.node.env.runtime.sleep(pause.max(LEAST_TIME_COUNT_PERIOD)).await;
         }

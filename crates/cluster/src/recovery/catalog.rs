@@ -11,8 +11,10 @@
 //! that remembers better, they are all there is, so the disk [revives](Catalog::revive) the bucket.
 //!
 //! A removal that the map has from a disk, or from before a rebuild, may be of another history than
-//! this disk's writes. Nothing tells those from writes whose deletes it missed, so they revive it too.
-//! That goes for every removal if the map is too far beyond the disk to check its history.
+//! this disk's writes. Nothing tells those from writes whose deletes it missed, so they revive it too,
+//! unless the disk [has only missed it](Catalog::missed_removals).
+//! Every removal is as unsure if the map is too far beyond the disk to check its history, and the disk
+//! [cannot be retired](Catalog::contested_removals) instead.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -96,6 +98,24 @@ impl Catalog {
 
     /// The same, for a disk that has `seen` no later epoch.
     pub async fn recall_since(&self, seen: Epoch) -> Result<BTreeSet<CatalogEntry>, Error> {
+        self.recall_with(|map| {
+            let unsure =
+                if map.has_outrun(seen) { map.removed_buckets() } else { map.unsure_removals() };
+            unsure.iter().copied().collect()
+        })
+        .await
+    }
+
+    /// The same for a lost disk. That keeps its objects for an operator, so it takes no removal for unsure.
+    pub async fn recall_from_lost(&self) -> Result<BTreeSet<CatalogEntry>, Error> {
+        self.recall_with(|_| Vec::new()).await
+    }
+
+    /// An object revives its bucket if that is among the `unsure` removals of a map.
+    async fn recall_with(
+        &self,
+        unsure: impl Fn(&Map) -> Vec<BucketId>,
+    ) -> Result<BTreeSet<CatalogEntry>, Error> {
         let entries = self.read().await?;
         let rose_at = match self.noted_floor().await {
             // A lost leaf of the index must not cost the entries that lie in others.
@@ -116,12 +136,13 @@ impl Catalog {
             let map = self.node.map();
             let mut revivals = map.revivals(&entries);
             // A disk that has noted a removal forgets that before it takes another write.
-            let is_unnoted = |&&id: &&_| !entries.contains(&CatalogEntry::Removed(id));
-            let unsure =
-                if map.has_outrun(seen) { map.removed_buckets() } else { map.unsure_removals() };
-            let unsure: Vec<_> = unsure.iter().filter(is_unnoted).copied().collect();
-            for bucket in unsure {
-                let has_a_value = |_: &Key, stat: &Stat| stat.object.is_some();
+            let is_unnoted = |&id: &_| !entries.contains(&CatalogEntry::Removed(id));
+            for bucket in unsure(&map).into_iter().filter(is_unnoted) {
+                let has_a_value =
+                    |key: &Key, stat: &Stat| match map.unsure_removals().contains(&bucket) {
+                        true => stat.object.is_some(),
+                        false => key::may_revive_its_bucket(&map, key, stat),
+                    };
                 revivals.extend(self.revival_if(&entries, bucket, has_a_value).await?);
             }
             if revivals.is_empty() {
@@ -223,23 +244,63 @@ impl Catalog {
     /// gone back with its memory, and taken a put with the members of that time. If those still have
     /// their seats, the partition falls into doubt. If not, this may be the last copy.
     pub async fn revive_reseated(&self, raised_at: Epoch) -> Result<(), Error> {
-        let is_reseated = |map: &Map, key: &[u8], stat: &Stat| {
-            let since = raised_at.max(Epoch(stat.version.born_in()));
-            key::may_revive_its_bucket(map, key, stat) && key::is_reseated_since(map, key, since)
+        self.revive_for(|_| true, is_reseated(raised_at)).await.map(drop)
+    }
+
+    /// The buckets that the disk would revive as it opens: [as above](Self::revive_reseated) if it
+    /// `went_back_to` some epoch, or because the map has outrun the last that it has `seen`.
+    pub async fn contested_removals(
+        &self,
+        seen: Epoch,
+        went_back_to: Option<Epoch>,
+    ) -> Result<BTreeSet<BucketId>, Error> {
+        let mut buckets = BTreeSet::new();
+        if self.node.map().has_outrun(seen) {
+            let entries = self.read().await?;
+            buckets = self.removed_buckets_with(key::may_revive_its_bucket).await?;
+            buckets.retain(|&id| !entries.contains(&CatalogEntry::Removed(id)));
+        }
+        if let Some(raised_at) = went_back_to {
+            buckets.extend(self.removed_buckets_with(is_reseated(raised_at)).await?);
+        }
+        Ok(buckets)
+    }
+
+    /// The removals that `map` has as unsure, of buckets that the disk knows only as created.
+    pub async fn missed_removals(&self, map: &Map) -> Result<Vec<BucketId>, Error> {
+        let entries = self.read().await?;
+        let created = entries.iter().filter_map(|entry| match *entry {
+            CatalogEntry::Created { id, .. } => Some(id),
+            _ => None,
+        });
+        let is_missed = |&id: &BucketId| {
+            map.unsure_removals().contains(&id)
+                && !entries.contains(&CatalogEntry::Removed(id))
+                && !entries.contains(&CatalogEntry::Doubted(id))
         };
-        self.revive_for(|_| true, is_reseated).await.map(drop)
+        Ok(created.filter(is_missed).collect())
+    }
+
+    /// Notes removals that are ratified, and leaves their objects to the sweep.
+    pub async fn note_removals(&self, buckets: Vec<BucketId>) -> Result<(), Error> {
+        self.write(buckets.into_iter().map(CatalogEntry::Removed)).await
     }
 
     /// Whether the disk has an object of any removed bucket.
     pub async fn has_removed_objects(&self) -> Result<bool, Error> {
-        let (map, no_names) = (self.node.map(), BTreeSet::new());
-        let is_object = |key: &Key, stat: &Stat| key::may_revive_its_bucket(&map, key, stat);
+        Ok(!self.removed_buckets_with(key::may_revive_its_bucket).await?.is_empty())
+    }
+
+    async fn removed_buckets_with(
+        &self,
+        is_wanted: impl Fn(&Map, &[u8], &Stat) -> bool,
+    ) -> Result<BTreeSet<BucketId>, Error> {
+        let (map, no_names, mut found) = (self.node.map(), BTreeSet::new(), BTreeSet::new());
+        let is_wanted = |key: &Key, stat: &Stat| is_wanted(&map, key, stat);
         for &bucket in map.removed_buckets() {
-            if self.revival_if(&no_names, bucket, is_object).await?.is_some() {
-                return Ok(true);
-            }
+            found.extend(self.revival_if(&no_names, bucket, is_wanted).await?.map(|_| bucket));
         }
-        Ok(false)
+        Ok(found)
     }
 
     /// Looks for keys that `is_wanted` only in a map that `may_want_any`.
@@ -274,6 +335,14 @@ impl Catalog {
         Ok(())
     }
 
+    /// The same for the bucket of a `key` that another disk has.
+    pub async fn revive_bucket_of(&self, map: Arc<Map>, key: &Key) -> Result<(), Error> {
+        if let Some(parsed) = key::Parsed::of(key) {
+            self.try_to_revive(map, vec![revival(&self.read().await?, &parsed)]).await;
+        }
+        Ok(())
+    }
+
     /// The change that brings back a removed bucket, if the disk has a key of it that `is_wanted`.
     async fn revival_if(
         &self,
@@ -288,15 +357,7 @@ impl Catalog {
                 self.store.scan_readable(start, Some(key::beyond(&prefix)), PAGE_ENTRIES).await?;
             let wanted = page.entries.iter().find(|(key, stat)| is_wanted(key, stat));
             if let Some(parsed) = wanted.and_then(|(key, _)| key::Parsed::of(key)) {
-                let created = entries.iter().find_map(|entry| match entry {
-                    CatalogEntry::Created { id, name, created_ms, .. } if *id == bucket => {
-                        Some((name.clone(), *created_ms))
-                    }
-                    _ => None,
-                });
-                let (name, created_ms) = created.unwrap_or(("bucket".into(), 0));
-                let grouping_depth = parsed.depth;
-                return Ok(Some(Change::ReviveBucket { bucket, name, created_ms, grouping_depth }));
+                return Ok(Some(revival(entries, &parsed)));
             }
             next = page.next;
         }
@@ -381,6 +442,27 @@ pub async fn read_catalog(store: &Handle) -> Result<BTreeSet<CatalogEntry>, Erro
 async fn names_on(store: &Handle) -> Result<Vec<Bytes>, Error> {
     let pieces = notes::read_all::<CatalogPiece>(store).await?;
     Ok(pieces.into_iter().map(|(name, _)| name).collect())
+}
+
+/// The change that brings back the bucket of `key`, under the name that it has in `entries`.
+fn revival(entries: &BTreeSet<CatalogEntry>, key: &key::Parsed) -> Change {
+    let (bucket, grouping_depth) = (key.bucket, key.depth);
+    let created = entries.iter().find_map(|entry| match entry {
+        CatalogEntry::Created { id, name, created_ms, .. } if *id == bucket => {
+            Some((name.clone(), *created_ms))
+        }
+        _ => None,
+    });
+    let (name, created_ms) = created.unwrap_or(("bucket".into(), 0));
+    Change::ReviveBucket { bucket, name, created_ms, grouping_depth }
+}
+
+/// Finds objects of removed buckets whose members have changed since both their birth and `raised_at`.
+fn is_reseated(raised_at: Epoch) -> impl Fn(&Map, &[u8], &Stat) -> bool {
+    move |map, key, stat| {
+        let since = raised_at.max(Epoch(stat.version.born_in()));
+        key::may_revive_its_bucket(map, key, stat) && key::is_reseated_since(map, key, since)
+    }
 }
 
 fn is_setting(entry: &CatalogEntry) -> bool {

@@ -5,6 +5,9 @@
 //! most nodes have it, and any two majorities share a node. One whose disks are gone, and have been
 //! rebuilt elsewhere, answers only for its map. So most of the others must agree as well.
 //!
+//! If most nodes do not answer, a node may still use what its map has, once a registry that is
+//! [vouched for](super::vouched_map) shows that their disks have nothing to add.
+//!
 //! A round of calls costs as much as the cluster is large. So requests only wait for one, and the
 //! rate of rounds does not depend on the rate of requests.
 
@@ -12,6 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use cairn_map::Map;
 use futures::FutureExt;
 
 use super::ratify::{canvass, canvass_until};
@@ -24,6 +28,27 @@ impl RestoreGuard {
     /// follows no registry that has gone back, so that takes a start or a rebuild.
     pub(crate) fn must_confirm_catalog(&self) -> bool {
         !self.has_confirmed_catalog.load(SeqCst) || self.node.peek_map().unheard().next().is_some()
+    }
+
+    /// Whether requests may use the keys, rights and buckets that this node's map has.
+    pub(crate) fn trusts_catalog(&self) -> bool {
+        (self.has_confirmed_catalog.load(SeqCst) || self.has_vouched_catalog.load(SeqCst))
+            && self.node.peek_map().unheard().next().is_none()
+    }
+
+    /// Done when they may. Most nodes come first, as they can also show that an operator who vouched
+    /// for the registry was wrong.
+    pub(crate) async fn come_to_trust_catalog(&self) -> Result<(), Refusal> {
+        if self.trusts_catalog() || self.confirm_catalog().await.is_ok() {
+            return Ok(());
+        }
+        let is_whole = |map: &Map| !self.abstains.load(SeqCst) && map.has_heard_the_catalogs();
+        if !self.trusts_catalog() && is_whole(&self.node.map()) {
+            let (runtime, limit) = (&self.node.env.runtime, self.node.config.quorum_timeout / 2);
+            let vouched = runtime.within(limit, self.vouched_map()).await.flatten();
+            self.has_vouched_catalog.fetch_or(vouched.is_some_and(|it| is_whole(&it)), SeqCst);
+        }
+        self.trusts_catalog().then_some(()).ok_or(Refusal::Unreachable)
     }
 
     /// Takes from most nodes the recent changes that this node lacks. Confirming the catalog fetches

@@ -41,7 +41,7 @@ use std::sync::{Arc, Weak};
 use cairn_map::{Epoch, Landmark, Map};
 use tokio::sync::Mutex;
 
-pub use self::archive::{Archive, FlushCounts};
+pub use self::archive::{Archive, FlushCounts, NOTED_SINCE};
 pub(crate) use self::catalog::Catalog;
 pub use self::catalog::read_catalog;
 pub(crate) use self::disk_vow::DiskVow;
@@ -79,6 +79,8 @@ pub struct RestoreGuard {
     catalog_rounds: SingleFlight<bool>,
     /// Whether any of those has succeeded since this node started.
     has_confirmed_catalog: AtomicBool,
+    /// Whether the registry has stood in for one. That is enough to serve, and not to destroy.
+    has_vouched_catalog: AtomicBool,
     check_requests: SingleFlight<Option<Arc<Map>>>,
     run_checks: SingleFlight<Option<Landmark>>,
     /// Whether the last request for a check failed. The next is then not waited for.
@@ -117,6 +119,7 @@ impl RestoreGuard {
             has_checker_failed: AtomicBool::new(false),
             lacks_majority: AtomicBool::new(false),
             has_confirmed_catalog: AtomicBool::new(false),
+            has_vouched_catalog: AtomicBool::new(false),
             abstains: AtomicBool::new(false),
         })
     }

@@ -87,7 +87,8 @@ pub(super) async fn canvass_until<F: Future<Output = bool>>(
     let mut answers = futures::stream::iter(nodes).map(ask).buffer_unordered(NODES_AT_ONCE);
     let mut agreed = BTreeSet::new();
     // Judging a majority takes a pass over all nodes, which is not worth making for fewer.
-    let fewest = map.nodes().filter(|it| it.voter_role != VoterRole::WrittenOff).count() / 2;
+    let votes = |role| matches!(role, VoterRole::Newcomer | VoterRole::Established);
+    let fewest = map.nodes().filter(|it| votes(it.voter_role)).count() / 2;
     while agreed.len() < fewest
         || !map.is_majority(|node| agreed.contains(&node))
         || !are_enough(&agreed)

@@ -1,4 +1,5 @@
-//! Giving a streamed body back to its coordinator, if this disk left the partition before the commit.
+//! Giving a streamed body back to its coordinator, if this disk left the partition before the commit or
+//! is the last that has it.
 //!
 //! A store reads only objects. So the body is committed under a local key, opened, and forgotten at
 //! once. It lasts as long as its reader, and is never seen under its own key.
@@ -18,14 +19,15 @@ fn scratch_key() -> Key {
 }
 
 impl Handler<'_> {
-    /// Turns the upload under `lease` into a reader under the same.
+    /// Turns the upload under `lease` into a reader under the same, of as much as has come.
     pub(super) async fn recall(&self, lease: LeaseId) -> Response {
         let Replica { store, readers, scratch, .. } = &**self.replica;
         let (key, _turn) = (scratch_key(), scratch.lock().await);
         if readers.renew(lease, self.node.now()).is_ok() {
             return Ok(Reply::Done);
         }
-        let upload = self.take_upload(lease).ok_or(Refusal::Missing)?;
+        let mut upload = self.take_upload(lease).ok_or(Refusal::Missing)?;
+        upload.cut_short()?;
         let counter = store.stat(key.clone()).await?.map_or(0, |it| it.version.counter + 1);
         // Equal versions must mean equal contents, and earlier ones may still be being read.
         let version = Version { counter, writer: lease.0, ..Version::default() };

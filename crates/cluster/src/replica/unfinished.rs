@@ -9,6 +9,11 @@
 //!
 //! Each version of a name is a key of its own here too. So a later put does not end an earlier one,
 //! which would show again if the later one were deleted.
+//!
+//! A full table is emptied into a filter. Until the next comparison, the disk then cannot tell of the
+//! names in that filter.
+
+mod name_filter;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +21,7 @@ use cairn_map::{Epoch, Map, PartitionId};
 use cairn_store::{Key, Version};
 use parking_lot::Mutex;
 
+use self::name_filter::NameFilter;
 use super::Handler;
 use crate::message::{Reply, Response, Unfinished};
 use crate::route::Route;
@@ -35,9 +41,34 @@ struct Table {
     compared: BTreeSet<PartitionId>,
     /// The last epoch of any reservation that was dropped because the table was full.
     emptied_in: Epoch,
+    /// The partitions that were among `compared` until then, and the names that were dropped.
+    emptied: BTreeSet<PartitionId>,
+    dropped: NameFilter,
 }
 
 impl Table {
+    fn empty(&mut self) {
+        self.emptied.append(&mut self.compared);
+        for (key, (_, epoch)) in std::mem::take(&mut self.keys) {
+            self.emptied_in = self.emptied_in.max(epoch);
+            self.dropped.insert(&key);
+        }
+    }
+
+    /// Whether `keys` has every write of the name of `key` that this disk lacks and voted for.
+    fn can_tell(&self, partition: PartitionId, key: &Key) -> bool {
+        self.compared.contains(&partition)
+            || (self.emptied.contains(&partition) && !self.dropped.may_contain(key))
+    }
+
+    /// Lets go of the filter once no partition rests on it.
+    fn keep_emptied(&mut self, stays: impl Fn(&PartitionId) -> bool) {
+        self.emptied.retain(stays);
+        if self.emptied.is_empty() {
+            self.dropped = NameFilter::default();
+        }
+    }
+
     /// A put whose first counter was too low reserves another, and so another register. It never
     /// writes to the first.
     fn drop_earlier_guesses(&mut self, key: &[u8], version: Version) {
@@ -60,8 +91,7 @@ impl UnfinishedWrites {
         }
         let mut table = self.0.lock();
         if table.keys.len() == MAX_KEYS {
-            let last = table.keys.values().map(|&(_, epoch)| epoch).max().unwrap_or_default();
-            *table = Table { emptied_in: last.max(table.emptied_in), ..Table::default() };
+            table.empty();
         }
         table.drop_earlier_guesses(key, version);
         // The key is copied, as it may be a slice of a large message.
@@ -113,13 +143,16 @@ impl UnfinishedWrites {
         let emptied_in = table.emptied_in;
         let is_later =
             |id: &&PartitionId| map.members(**id).is_some_and(|it| it.epoch > emptied_in);
-        table.compared.extend(partitions.iter().filter(is_later));
+        let compared = BTreeSet::from_iter(partitions.iter().filter(is_later));
+        table.keep_emptied(|id| !compared.contains(id));
+        table.compared.extend(compared);
     }
 
     /// This disk has left `partitions`, and will not hear of their writes.
     pub fn leave(&self, partitions: impl IntoIterator<Item = PartitionId>) {
-        let compared = &mut self.0.lock().compared;
-        partitions.into_iter().for_each(|id| _ = compared.remove(&id));
+        let (left, mut table) = (BTreeSet::from_iter(partitions), self.0.lock());
+        left.iter().for_each(|id| _ = table.compared.remove(id));
+        table.keep_emptied(|id| !left.contains(id));
     }
 }
 
@@ -135,7 +168,7 @@ impl Handler<'_> {
             let table = self.replica.unfinished.0.lock();
             let (highest, epoch) = table.keys.get(&key).copied().unwrap_or_default();
             let in_flight = if epoch < route.epoch { Version::default() } else { highest };
-            let elsewhere = table.compared.contains(&route.partition).then_some(highest);
+            let elsewhere = table.can_tell(route.partition, &key).then_some(highest);
             let has_versions = route.versioning.has_versions() && !key::is_version(&key);
             let versions = has_versions.then(|| table.keys.range(key::versions_of(&key)));
             let versions: Vec<VersionId> =

@@ -288,18 +288,21 @@ async fn fewer_slow_gets_are_an_overload_if_each_reads_a_window() {
 }
 
 /// The audit's `a_crowd_is_turned_away`, on disks that take exactly `latency_ms` for each write
-/// and each flush.
-async fn a_crowd_is_served_throughout(latency_ms: u64) {
+/// and each flush. Gives how many were told `Unavailable` once shedding had begun.
+async fn a_crowd_is_served_throughout(latency_ms: u64) -> u32 {
     let stage = Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
     stage.put("k", &body(0, 10)).await.unwrap();
     (1..=3).for_each(|disk| stage.slow_disk(disk, Duration::from_millis(latency_ms)));
     let (begun, outcomes) = (Cell::new(0), RefCell::new(vec![None; 6000]));
+    let unavailable = Cell::new(0);
     let client = async |nth: u64| {
         sleep(Duration::from_millis(nth)).await;
         while let number @ ..6000 = begun.replace(begun.get() + 1) {
             if stage.client.node.admit(true).await {
                 let outcome = stage.put(&(number % 600).to_string(), &body(nth, 10)).await;
                 outcomes.borrow_mut()[number] = Some(outcome.is_ok());
+                let counts = number >= 2000 && outcome.err() == Some(Error::Unavailable);
+                unavailable.set(unavailable.get() + u32::from(counts));
             }
             sleep(Duration::from_millis(100 + nth / 6)).await;
         }
@@ -312,6 +315,7 @@ async fn a_crowd_is_served_throughout(latency_ms: u64) {
         assert!(served > failed, "too few are served: {served}, and {failed} time out");
         assert!(count(None) > 0, "nobody is refused");
     }
+    unavailable.get()
 }
 
 #[tokio::test(start_paused = true)]
@@ -322,9 +326,14 @@ async fn a_crowd_on_very_slow_disks_is_refused_in_part_and_served_throughout() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "too few are served")]
-async fn known_issue_a_crowd_times_out_on_disks_that_take_six_seconds_for_a_batch() {
+async fn a_crowd_is_served_on_disks_that_take_six_seconds_for_a_batch() {
     a_crowd_is_served_throughout(3000).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "commits time out")]
+async fn known_issue_some_of_a_crowd_time_out_on_disks_that_take_six_seconds_for_a_batch() {
+    assert_eq!(a_crowd_is_served_throughout(3000).await, 0, "commits time out");
 }
 
 /// How many large puts of so many `clients` are served, and how many are refused once their bodies are in.
@@ -360,8 +369,7 @@ async fn large_puts_on_one_processor(clients: u64) -> (u32, u32) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "under half is served")]
-async fn known_issue_a_node_short_of_processors_spends_them_on_puts_that_it_then_refuses() {
+async fn a_node_short_of_processors_spends_them_on_puts_that_it_goes_on_to_serve() {
     let (usual, refused) = large_puts_on_one_processor(24).await;
     assert!(usual > 100 && refused == 0, "a few clients get {usual} and {refused}");
     let (served, wasted) = large_puts_on_one_processor(1200).await;

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cairn_disk::Priority;
-use cairn_map::{Change, DiskId, NodeId};
+use cairn_map::{Change, DiskId, NodeId, Versioning};
 use cairn_store::{Header, Span, Stat, Version};
 use futures::future::join_all;
 
@@ -247,32 +247,42 @@ async fn a_conditional_write_is_not_acknowledged_on_a_rotten_copy_and_a_record_o
     assert_eq!((written.err(), stage.count("outbid_claims")), (Some(Error::Unavailable), 1));
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "puts of other keys make a conditional write fail")]
-async fn known_issue_many_shed_puts_of_other_keys_fail_a_conditional_write_with_one_node_away() {
-    let write_after_shedding = async |count| {
-        let stage = Stage::new().await;
-        let node = &stage.client.node;
-        // A put that is shed, or whose client leaves, gets no further than this.
-        for number in 0..count {
-            let key = key::object(&stage.bucket, &format!("other{number}")).unwrap();
-            let route = node.route(&key).unwrap();
-            for seat in route.seats() {
-                let reservation = Reservation::Write { counter: 1, writer: 1 };
-                let reserve = Op::Reserve { key: key.clone(), reservation };
-                node.ask_once(&route, seat, reserve).await.unwrap();
-            }
+/// A put that is shed, or whose client leaves, gets no further than this.
+async fn shed_puts_of_other_keys(stage: &Stage, count: u32) {
+    let node = &stage.client.node;
+    for number in 0..count {
+        let key = key::object(&stage.bucket, &format!("other{number}")).unwrap();
+        let route = node.route(&key).unwrap();
+        for seat in route.seats() {
+            let reservation = Reservation::Write { counter: 1, writer: 1 };
+            let reserve = Op::Reserve { key: key.clone(), reservation };
+            node.ask_once(&route, seat, reserve).await.unwrap();
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_shed_puts_of_other_keys_fail_no_conditional_write_with_one_node_away() {
+    for count in [16_000, 16_385, 40_000] {
+        let stage = Stage::new().await;
+        shed_puts_of_other_keys(&stage, count).await;
         stage.down(&[3]);
         stage.put("plain", &body(1, 10)).await.unwrap();
-        stage.put_if(4, &body(1, 10), ABSENT).await.map(drop)
-    };
-    assert_eq!(write_after_shedding(16_000).await, Ok(()));
-    let written = write_after_shedding(16_385).await;
-    assert_ne!(
-        written,
-        Err(Error::Unavailable),
-        "puts of other keys make a conditional write fail"
-    );
-    written.unwrap();
+        assert_eq!(stage.put_if(4, &body(1, 10), ABSENT).await.err(), None, "after {count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_shed_puts_hide_no_failed_put_that_lies_on_the_member_that_is_away() {
+    for has_versions in [false, true] {
+        let stage = Stage::new().await;
+        if has_versions {
+            stage.set_versioning(Versioning::Enabled).await;
+        }
+        stage.obstruct(&[1, 2].map(|node| (node, "Commit", Fate::Refused)));
+        stage.put("k", &body(1, 10)).await.unwrap_err();
+        shed_puts_of_other_keys(&stage, 40_000).await;
+        stage.down(&[3]);
+        assert_eq!(stage.put_if(4, &body(2, 10), ABSENT).await.err(), Some(Error::Unavailable));
+    }
 }

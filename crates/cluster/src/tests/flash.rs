@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_disk::{SECTOR_BYTES, SimDisk};
+use cairn_store::Block;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body, timed};
 use super::world::{Drive, HOP};
-use crate::{ByteRange, Error};
+use crate::message::Window;
+use crate::{ByteRange, Error, key};
 
 const UNTIL_FLUSHED: Duration = Duration::from_secs(3);
 
@@ -123,7 +125,21 @@ async fn an_object_whose_parts_are_whole_blocks_is_served() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the fifth get still reads a disk")]
-async fn known_issue_the_flash_cache_does_not_serve_an_object_with_odd_parts() {
+async fn an_object_whose_parts_end_within_blocks_is_served() {
     read_again_an_object_in_parts_of(3 * WINDOW + 77).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_an_earlier_release_filed_too_early_gives_way() {
+    let ((stage, _), bytes) = (with_flash().await, body(1, 5 * WINDOW));
+    stage.put("k", &bytes).await.unwrap();
+    let (key, stat) = (key::object(&stage.bucket, "k").unwrap(), stage.stat(1, "k").await.unwrap());
+    let blocks = [WINDOW - 9..2 * WINDOW - 9, 2 * WINDOW - 9..3 * WINDOW - 9];
+    let blocks = blocks.map(|it| Block::new(bytes.slice(it))).into();
+    let second = Window { offset: WINDOW as u64 - 9, blocks };
+    for flash in stage.nodes.iter().filter_map(|it| it.node.flash_cache.load_full()) {
+        flash.offer(&key, 0, &stat, &"metadata".into(), &second);
+    }
+    assert!(reads_a_disk(&stage, 1, 0..WINDOW).await);
+    assert!(!reads_a_disk(&stage, 1, 0..WINDOW).await);
 }

@@ -270,3 +270,59 @@ async fn a_change_of_tags_that_is_refused_for_lack_of_room_is_not_applied_by_the
     let object = client.get(bucket, "k", ByteRange::Nothing.into()).await.unwrap();
     assert!(object.metadata == "metadata", "the tags have changed");
 }
+
+/// Four disks, of which the third is full and the first two have so many headrooms free.
+async fn beside_a_full_disk(headrooms: [f64; 2]) -> Stage {
+    let stage = Stage::with(4, vec![MEMBERS], Stage::config()).await;
+    for (disk, share) in MEMBERS.into_iter().zip([headrooms[0], headrooms[1], 0.5]) {
+        stage.fill_to(&[disk], (stage.headroom_bytes() as f64 * share) as u64).await;
+    }
+    stage.client.node.health.set_nearly_full(cairn_map::DiskId(3), true);
+    stage.put("first", &body(1, 10)).await.expect("the cluster has room");
+    stage
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_member_is_not_left_behind_once_no_other_disk_has_room_for_its_seat() {
+    let stage = beside_a_full_disk([3.0, 3.0]).await;
+    stage.client.node.health.set_nearly_full(cairn_map::DiskId(4), true);
+    assert_eq!(stage.put("before", &body(1, 10)).await, Err(Error::Full));
+    stage.down(&[3]);
+    stage.put("after", &body(1, 10)).await.expect("the others are not nearly full");
+    stage.fill_to(&[2], stage.headroom_bytes() * 3 / 2).await;
+    stage.put("too much", &body(1, 10)).await.expect_err("only one has room to spare");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a full member is left behind in a full cluster")]
+async fn known_issue_a_node_takes_a_full_disk_that_it_has_not_written_to_for_one_with_room() {
+    let stage = beside_a_full_disk([3.0, 3.0]).await;
+    stage.fill_to(&[4], stage.headroom_bytes()).await;
+    let put = stage.put("before", &body(1, 10)).await;
+    assert!(matches!(put, Ok(_) | Err(Error::Full)), "{put:?}");
+    assert!(put.is_err(), "a full member is left behind in a full cluster");
+}
+
+async fn create_many_buckets_on_full_disks(has_written: bool) {
+    let stage = Stage::new().await;
+    stage.fill_to(&MEMBERS, stage.headroom_bytes()).await;
+    if has_written {
+        assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::Full));
+    }
+    let mut last = Ok(());
+    for number in 0..stage.headroom_bytes() / 2 / 1024 {
+        last = stage.client.create_bucket(&format!("{number:b<63}"), 0, Default::default()).await;
+        assert!(number > 0 || last.is_ok(), "there is room for a few");
+    }
+    assert_eq!(last, Err(Error::Full), "buckets may take the rounds' headroom");
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_buckets_stop_short_of_rounds() {
+    create_many_buckets_on_full_disks(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn so_do_those_of_a_node_that_has_written_nothing() {
+    create_many_buckets_on_full_disks(false).await;
+}

@@ -470,3 +470,38 @@ async fn a_repair_sends_a_lost_read_again_soon_and_waits_for_a_slow_one() {
         assert_eq!(stage.count("repairs"), 1, "is lost: {is_lost}");
     }
 }
+
+/// As the threat model says, they are no part of the memory for the node's own clients.
+#[tokio::test(start_paused = true)]
+async fn long_reads_for_other_nodes_have_a_budget_of_their_own() {
+    let long_bytes = SMALL_LANE_BYTES + 1;
+    let config = Config { window_bytes: 2 * SMALL_LANE_BYTES, ..Stage::config() };
+    let stage = Stage::with(3, vec![[1, 2, 3]], config).await;
+    let (short, long) = (body(0, 100), body(1, long_bytes as usize));
+    stage.put("short", &short).await.unwrap();
+    stage.put("long", &long).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    let members = || stage.nodes[..3].iter().map(|it| &it.node);
+    let used = || members().map(|it| it.first_windows.used()).max();
+
+    (1..=3).for_each(|disk| stage.slow_disk(disk, 100 * HOP));
+    let meanwhile = async {
+        for _ in 0..100 {
+            if used() == Some(0) {
+                sleep(HOP).await;
+            }
+        }
+        assert_eq!(used(), Some(long_bytes));
+        assert!(members().all(|it| it.transfers.used() == 0));
+    };
+    assert_eq!(futures::join!(stage.get("long"), meanwhile).0, Ok(long.clone()));
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(used(), Some(0));
+
+    let spent = Vec::from_iter(members().map(|it| it.first_windows.take(it.first_windows.limit())));
+    let refusal = stage.get("long").await.err();
+    assert!(matches!(refusal, Some(Error::Overloaded | Error::Unavailable)), "{refusal:?}");
+    assert_eq!(stage.get("short").await, Ok(short));
+    drop(spent);
+    assert_eq!(stage.get("long").await, Ok(long));
+}

@@ -18,7 +18,7 @@ async fn with_old_uploads() -> Stage {
     stage
 }
 
-/// Those of all pages, sorted.
+/// Those of all pages.
 async fn names(stage: &Stage, prefix: &str, after: Option<&str>, limit: usize) -> Vec<String> {
     let (prefix, after) = (prefix.into(), after.map(String::from));
     let mut query = ListQuery { prefix, after, limit, ..ListQuery::default() };
@@ -28,7 +28,6 @@ async fn names(stage: &Stage, prefix: &str, after: Option<&str>, limit: usize) -
         (query.after, after_id) = (page.next, page.entries.last().map(|(_, id)| *id));
         names.extend(page.entries.into_iter().map(|(name, _)| name));
         if query.after.is_none() {
-            names.sort();
             return names;
         }
     }
@@ -45,9 +44,18 @@ async fn pages_of_any_size_list_each_upload_once_beside_old_keys_with_zeros() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a later key is skipped")]
-async fn known_issue_a_key_marker_alone_skips_old_uploads_of_that_key_with_zeros_added() {
-    let listed = names(&with_old_uploads().await, "", Some("a"), 9).await;
-    assert_eq!(listed.last().unwrap(), "b");
-    assert_eq!(listed, ["a\0", "a\0\0b", "b"], "a later key is skipped");
+async fn a_key_marker_alone_skips_no_old_upload_of_that_key_with_zeros_added() {
+    let stage = with_old_uploads().await;
+    for limit in 1..=9 {
+        assert_eq!(names(&stage, "", Some("a"), limit).await, ["a\0", "a\0\0b", "b"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_common_prefix_that_ends_with_a_zero_hides_no_upload_of_a_shorter_key() {
+    let stage = with_old_uploads().await;
+    let query = ListQuery { delimiter: Some("\0".into()), limit: 9, ..ListQuery::default() };
+    let page = stage.client.list_uploads(&stage.bucket, &query, None).await.unwrap();
+    assert_eq!(Vec::from_iter(page.entries.iter().map(|(name, _)| name)), ["a", "a", "a", "b"]);
+    assert_eq!(page.prefixes, ["a\0"]);
 }

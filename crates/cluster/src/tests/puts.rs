@@ -384,6 +384,8 @@ async fn fill_and_miss_a_member(stage: &Stage) -> Bytes {
         }
     }
     stage.put("k", &value).await.expect("an overwrite needs no room");
+    // While another disk has room for its seat, no put needs the missing member's answer.
+    stage.client.node.health.set_nearly_full(DiskId(4), true);
     stage.down(&[1]);
     for _ in 0..6 {
         stage.get("k").await.unwrap();

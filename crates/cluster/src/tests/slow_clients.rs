@@ -1,14 +1,16 @@
 //! What a client that is slow, or has gone, may hold: all that it needs, until others need it.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_store::Upload;
+use futures::future::{join_all, select};
 use tokio::time::sleep;
 
 use super::stage::{Stage, WINDOW, body, drain};
 use super::world::{Fate, HOP};
-use crate::{Body, ByteRange, Error, Put};
+use crate::{Body, ByteRange, Error, Put, Sender};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -161,4 +163,56 @@ async fn a_copy_that_will_not_fit_beside_the_others_is_refused_before_its_first_
     drop(first);
     stage.calls("").await;
     begin_copy(&stage, "long", 9 * TENTH).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_whose_client_has_left_ends_and_leaves_its_room_to_the_retry() {
+    let (stage, _ballast) = tight_stage().await;
+    let mut first = begin_copy(&stage, "k", 6 * TENTH).await.unwrap();
+    Sender::new(|| true).scope(first.write(body(1, TENTH))).await.unwrap();
+    let next = Sender::new(|| false).scope(first.write(body(1, WINDOW))).await;
+    assert_eq!(next, Err(Error::Unavailable));
+    drop(first);
+    stage.calls("").await;
+    begin_copy(&stage, "k", 6 * TENTH).await.unwrap();
+}
+
+/// Slow clients of the nodes with these indexes take a window every four seconds, which leaves the
+/// disks far from busy. One more client reads at full speed.
+async fn get_beside_slow_downloads_through(nodes: &[usize]) {
+    const SECOND: Duration = Duration::from_secs(1);
+    const SLOW_CLIENTS: u32 = 120;
+    let stage = &Stage::with(3, vec![[1, 2, 3]], Stage::config()).await;
+    let (video, bytes) = (|n: u32| format!("video-{}", n % 20), body(1, 3 * WINDOW));
+    for n in 0..20 {
+        stage.put(&video(n), &body(2, 20 * WINDOW)).await.unwrap();
+    }
+    stage.put("k", &bytes).await.unwrap();
+    stage.seek("k").await;
+    let download = async |n: u32| {
+        sleep(4 * SECOND * n / SLOW_CLIENTS).await;
+        let (node, name) = (&stage.nodes[nodes[n as usize % nodes.len()]], video(n));
+        let mut object = node.get(&stage.bucket, &*name, ByteRange::ALL.into()).await.unwrap();
+        while object.body.next_blocks().await.unwrap().is_some() {
+            sleep(4 * SECOND).await;
+        }
+    };
+    let get_quickly = async {
+        for _ in 0..60 {
+            sleep(SECOND / 3).await;
+            let got = stage.get("k").await;
+            assert_eq!(got.unwrap_or_else(|error| panic!("a quick get gave {error:?}")), bytes);
+        }
+    };
+    select(join_all((0..SLOW_CLIENTS).map(download)), pin!(get_quickly)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_downloads_through_a_node_with_no_disk_have_no_get_shed() {
+    get_beside_slow_downloads_through(&[3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_downloads_from_a_nodes_own_hard_disk_have_no_get_shed() {
+    get_beside_slow_downloads_through(&[0, 1, 2]).await;
 }

@@ -198,6 +198,21 @@ async fn a_deleted_object_and_its_marker_share_a_claim_and_many_claims_share_a_f
     assert!(cost.flushes < 3 * 100, "{cost:?}");
 }
 
+/// Each name is stored before the one that is listed before it, and the pass takes two turns.
+#[tokio::test(start_paused = true)]
+async fn passes_that_take_turns_miss_no_version() {
+    let stage = with_history(0).await;
+    let names = Vec::from_iter((0..150).flat_map(|it| [format!("{it}"), format!("{it}\0x")]));
+    for name in &names {
+        stage.put(name, &body(1, 100)).await.unwrap();
+        stage.put(name, &name.clone().into()).await.unwrap();
+    }
+    cost_of_expiry(&stage, 300).await;
+    for name in names {
+        assert_eq!(stage.get(&name).await, Ok(name.into()));
+    }
+}
+
 /// `docs/sizing.md` has the figure.
 #[tokio::test(start_paused = true)]
 async fn an_id_adds_under_40_bytes_to_an_entry_of_the_index() {

@@ -341,22 +341,32 @@ async fn what_was_stored_under_the_empty_name_can_be_read_listed_and_deleted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_name_with_a_zero_byte_keeps_its_null_version_and_gets_no_other() {
+async fn a_name_with_a_zero_byte_has_versions_of_its_own_from_level_3_on() {
+    let refusal = Err(Error::BadName(NameFault::Unversionable));
+    assert_eq!(key::check_mode(b"k\0x", Enabled, cairn_map::Level::FIRST), refusal);
     let stage = Stage::new().await;
-    for name in ["k", "k\0x"] {
+    let (names, mut expected) = (["k", "k\0", "k\0x", "k\0x\0y", "l"], Vec::new());
+    for name in names {
         stage.put(name, &body(1, 10)).await.unwrap();
     }
     stage.set_versioning(Enabled).await;
-    assert_eq!(
-        stage.put("k\0x", &body(2, 10)).await,
-        Err(Error::BadName(NameFault::Unversionable))
-    );
-    let id = stage.put("k", &body(3, 10)).await.unwrap().version_id;
-    assert_eq!(stage.get("k\0x").await, Ok(body(1, 10)));
-    let lines = list(&stage, ListQuery { limit: 1, ..ListQuery::default() }, true).await;
-    let expected =
-        [("k", id, true), ("k", VersionId::Null, false), ("k\0x", VersionId::Null, true)];
-    assert_eq!(lines, expected.map(|(name, id, is_latest)| (name.into(), Some((id, is_latest)))));
+    for name in names {
+        let id = stage.put(name, &name.into()).await.unwrap().version_id;
+        expected.extend([(id, true), (VersionId::Null, false)].map(|it| (name.into(), Some(it))));
+    }
+    for name in names {
+        assert_eq!(stage.get(name).await, Ok(name.into()));
+    }
+    let pages_of = |limit| ListQuery { limit, ..ListQuery::default() };
+    for limit in 1..=11 {
+        assert_eq!(list(&stage, pages_of(limit), true).await, expected);
+    }
+    stage.client.delete(&stage.bucket, "k\0x").await.unwrap();
+    expected
+        .retain(|(name, it): &Line| name != "k\0x" && it.is_some_and(|(_, is_latest)| is_latest));
+    for limit in 1..=5 {
+        assert_eq!(list(&stage, pages_of(limit), false).await, expected);
+    }
     assert_eq!(remove(&stage, "k\0x", VersionId::Null).await, Ok(true));
-    assert_eq!(stage.get("k\0x").await, Err(Error::NoSuchKey));
+    assert!(matches!(stage.get("k\0x").await, Err(Error::DeleteMarker { .. })));
 }

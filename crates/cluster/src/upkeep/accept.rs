@@ -50,6 +50,12 @@ impl Host {
         Ok(self.follower().propose_together(changes, is_the_same).await??)
     }
 
+    /// Whether `disk` is open and can be read, but counts as out of reach because its writes hang.
+    pub async fn hangs_only_on_writes(&self, disk: DiskId) -> bool {
+        let Some(disk) = self.serving.lock().get(&disk).cloned() else { return false };
+        disk.watchdog.hangs_only_on_writes(&*self.node.env.runtime, &self.upkeep).await
+    }
+
     /// Names a node or a disk within reach that may have something which a member lacks.
     async fn any_ungathered(&self, map: &Map, partitions: &[PartitionId]) -> Option<String> {
         if partitions.iter().any(|&id| map.awaits_roll_call(id)) {

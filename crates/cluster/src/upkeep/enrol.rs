@@ -5,6 +5,9 @@
 //! or report those as lost. So it takes over only if the old address is silent, and it has every
 //! disk that the cluster still counts on, with all that the disk was known to have flushed. The
 //! same goes for one that cannot show that its address leads to itself.
+//!
+//! A machine that has only outdated disks may have been replaced, and booted again. So a timeout does
+//! not let it take over from its successor: an operator must have given that up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -147,10 +150,18 @@ impl Host {
             }
         }
         let reported = BTreeMap::from_iter(self.flush_counts());
-        let is_lacking = |disk: &&Disk| {
+        let is_here = |disk: &Disk| {
             let least = reported.get(&disk.id).copied().max(disk.stopped).unwrap_or(0);
-            let is_counted_on = disk.opened_at > Epoch(0) && !disk.is_gone();
-            is_counted_on && present.get(&disk.id).is_none_or(|&count| count < least)
+            present.get(&disk.id).is_some_and(|&count| count >= least)
+        };
+        let may_have_been_replaced =
+            !present.is_empty() && !map.disks_of(known.id).any(|it| !it.is_lost() && is_here(it));
+        let is_lacking = |disk: &&Disk| {
+            let is_spared = match may_have_been_replaced {
+                true => disk.is_lost() || map.is_released(disk),
+                false => disk.is_gone(),
+            };
+            disk.opened_at > Epoch(0) && !is_spared && !is_here(disk)
         };
         let Some(disk) = map.disks_of(known.id).find(is_lacking) else { return Ok(()) };
         let (name, address) = (known.name.clone(), known.address.clone());

@@ -36,6 +36,9 @@ impl Host {
         let away = map.disks().filter(|disk| disk.presence != Presence::Up);
         let may_answer = |id| lone_member(map, id).map(|disk| map.may_answer_alone(id, disk));
         let affected = BTreeSet::from_iter(away.flat_map(|disk| disk.partitions.iter()));
+        let is_doubted = |id| map.partition(id).is_some_and(|it| it.doubt.is_some());
+        let doubted = affected.iter().filter(|&&id| may_answer(id).is_some() && is_doubted(id));
+        let doubted = doubted.count();
         let lone = Vec::from_iter(affected.into_iter().filter_map(may_answer));
         let reads = match lone.iter().filter(|&&may_answer| !may_answer).count() {
             _ if !self.node.config.lone_reads => "so do reads, as `lone_reads` is false".into(),
@@ -44,6 +47,7 @@ impl Host {
                  not restored from a backup, `cairn admin trust-registry` lets reads go on"
                     .into()
             }
+            0 if doubted > 0 => format!("{doubted} are in doubt, so reads of older keys fail too"),
             0 => "keys can be read, but for those that it has not settled, such as the last that were written".into(),
             marked => format!("in {marked} that disk may have missed writes, so reads fail too"),
         };

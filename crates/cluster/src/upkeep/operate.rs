@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cairn_map::{
-    Change, Disk, DiskId, Loss, Map, NodeId, PartitionId, Presence, Refusal, placement,
+    Change, Disk, DiskId, Level, Loss, Map, NodeId, PartitionId, Presence, Refusal, placement,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -184,7 +184,10 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
         Operation::Undrain(disks) => set_draining(disks, false),
         Operation::GiveUp(disks) => each(disks, &|disk| {
             let opened_at = map.disk(disk).map(|disk| disk.opened_at).unwrap_or_default();
-            Change::SetPresence { disk, opened_at, presence: Presence::GivenUp }
+            match map.active_level() >= Level::THIRD {
+                true => Change::ReleaseDisk { disk, opened_at },
+                false => Change::SetPresence { disk, opened_at, presence: Presence::GivenUp },
+            }
         }),
         Operation::DeclareLost(disks) => {
             each(disks, &|disk| Change::LoseDisk { disk, loss: Loss::Declared })
@@ -195,8 +198,14 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
             disks.chain([Change::RemoveNode { node }]).collect()
         }
         Operation::EndMaintenance(nodes) => {
-            let ending = map.maintenance().filter(|(node, _)| nodes.contains(node));
-            ending.map(|(node, until_ms)| Change::EndMaintenance { node, until_ms }).collect()
+            // Even where there is none, the map must change, or a start that has failed could still land.
+            let end = |&node| {
+                [
+                    Change::StartMaintenance { node, until_ms: 0 },
+                    Change::EndMaintenance { node, until_ms: 0 },
+                ]
+            };
+            nodes.iter().flat_map(end).collect()
         }
         Operation::Split => vec![Change::Split { count: map.partition_count() }],
         Operation::AcceptSurvivors

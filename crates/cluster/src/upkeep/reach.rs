@@ -140,14 +140,17 @@ impl Host {
     }
 
     /// Notices when a peer answers again, even if no round has any more use for it. For each that does
-    /// not, one more is tried, so that a node soon knows if it is cut off from most.
+    /// not, one more is tried, so that a node soon knows if it is cut off from most. While all seem to
+    /// answer, its neighbour is tried, as an idle node would otherwise never find out.
     pub(super) async fn keep_probing(&self) {
         let job = self.node.job("probe", None, "silent peers");
         loop {
             self.sleep(self.upkeep.silent_after).await;
             let mut peers: Vec<_> = self.reach.unanswered.lock().keys().copied().collect();
             job.set_left(peers.len());
-            if !peers.is_empty() {
+            if peers.is_empty() {
+                peers.extend(self.neighbour());
+            } else {
                 let mut others: Vec<_> = self.node.map().node_ids().collect();
                 others.retain(|&it| it != self.id() && !peers.contains(&it) && self.is_up(it));
                 others.sort_by_cached_key(|_| self.node.env.runtime.random());
@@ -157,6 +160,14 @@ impl Host {
             job.wait(Blocker::Peers, join_all(peers.into_iter().map(|peer| self.probe(peer))))
                 .await;
         }
+    }
+
+    /// The next node that is up, if this one is. It seldom changes, so it takes only one connection.
+    fn neighbour(&self) -> Option<NodeId> {
+        let (map, own) = (self.node.map(), self.id());
+        let (later, earlier) =
+            (map.node_ids().filter(|&it| it > own), map.node_ids().filter(|&it| it < own));
+        later.chain(earlier).find(|&it| self.is_up(it)).filter(|_| self.is_up(own))
     }
 
     /// Whether enough nodes to ratify a change seem to be there. Those with no disk that is up are asked.

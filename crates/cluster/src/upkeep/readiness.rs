@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 
 use super::Host;
 use crate::jobs::Blocker;
-use crate::{Coordinator, Instant, Node};
+use crate::{Coordinator, Instant, Node, RestoreGuard};
 
 /// Why a node that has started cannot serve.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -18,6 +18,12 @@ pub enum Unready {
          `cairn admin status`"
     )]
     NoQuorum,
+    /// Its map may have a revoked key or a removed bucket back.
+    #[error(
+        "neither most nodes nor the registry have confirmed this node's buckets and keys; check \
+         `cairn admin status`"
+    )]
+    UnconfirmedCatalog,
     /// Signatures would seem too old or too new.
     #[error("this node's clock is {} s from the other nodes'; set it", .0.as_secs())]
     WrongClock(Duration),
@@ -27,6 +33,7 @@ pub enum Unready {
 pub struct Readiness {
     node: Arc<Node>,
     coordinator: Arc<Coordinator>,
+    guard: Arc<RestoreGuard>,
     /// How long the node stays ready after a check has passed.
     grace: Duration,
     max_clock_error: Duration,
@@ -38,9 +45,9 @@ impl Readiness {
     /// Checks `host` from now on. Requests fail if its clock is further out than `max_clock_error`.
     pub fn watch(host: &Host, max_clock_error: Duration) -> Arc<Self> {
         let (node, grace) = (host.node.clone(), host.upkeep.silent_after);
-        let coordinator = host.coordinator().clone();
-        let readiness =
-            Arc::new(Self { node, coordinator, grace, max_clock_error, checks: Mutex::default() });
+        let (coordinator, guard) = (host.coordinator().clone(), host.guard.clone());
+        let checks = Mutex::default();
+        let readiness = Arc::new(Self { node, coordinator, guard, grace, max_clock_error, checks });
         host.node.spawn(readiness.clone().keep_checking(host.upkeep.retry_after));
         readiness
     }
@@ -77,7 +84,11 @@ impl Readiness {
         };
         match futures::join!(self.coordinator.reaches_most_keys(limit), clock_error) {
             (_, Some(error)) if error > self.max_clock_error => Err(Unready::WrongClock(error)),
-            (reached, _) => reached.then_some(()).ok_or(Unready::NoQuorum),
+            (false, _) => Err(Unready::NoQuorum),
+            // Last, as it asks every node, which would slow a cluster that is starting.
+            (true, _) => {
+                self.guard.come_to_trust_catalog().await.or(Err(Unready::UnconfirmedCatalog))
+            }
         }
     }
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::{Applied, require};
-use crate::{Disk, DiskId, Loss, Map, PartitionId, Presence, REPLICAS, Refusal};
+use crate::{Disk, DiskId, Level, Loss, Map, PartitionId, Presence, REPLICAS, Refusal};
 
 /// More than a disk raises its stamp by between two backups. The map has forgotten how far a removed
 /// disk came, and a later image of it must still be found old.
@@ -15,18 +15,34 @@ const STAMP_MARGIN: u64 = 1 << 22;
 impl Map {
     /// Whether `disk` is lost, though not by an operator's word, and could fill a lost seat in a
     /// partition that it has held, and that is in doubt or has too few members to hand over to.
+    /// One that was only taken for blank is also wanted in a seat that nobody else has filled.
     pub fn may_readmit(&self, disk: DiskId) -> bool {
         self.disk(disk).is_some_and(|disk| {
-            let mut held = disk.partitions.iter().chain(disk.leftover.iter());
             // It gets back all the seats that it still has, and a reseating may have passed it by.
             let mut peers = self.partitions_of(disk).flat_map(|(_, it)| it.seats);
             matches!(disk.presence, Presence::Lost(Loss::Blank | Loss::Failed))
-                && held.any(|id| self.vacancy_for(disk, id).is_some())
+                && (self.is_needed_back(disk) || self.is_missed(disk))
                 && peers.all(|it| self.seated(it).is_lost() || self.seated(it).node != disk.node)
         })
     }
 
-    /// The same for a `disk` that was replaced and removed, and whose image has been put over the lost
+    /// Whether lost `disk` has held a partition that is in doubt, or has too few members without it.
+    pub fn is_needed_back(&self, disk: &Disk) -> bool {
+        let mut held = disk.partitions.iter().chain(disk.leftover.iter());
+        held.any(|id| self.vacancy_for(disk, id).is_some())
+    }
+
+    /// A clone of its node may have lacked it, or its drive have read as zeros.
+    fn is_missed(&self, disk: &Disk) -> bool {
+        self.active_level() >= Level::THIRD
+            && disk.presence == Presence::Lost(Loss::Blank)
+            && self.disk_at(disk.node, &disk.path).is_none()
+            && !disk.draining
+            && !disk.partitions.is_empty()
+            && self.partitions_of(disk).all(|(_, it)| it.moving.is_none())
+    }
+
+    /// [The same](Self::may_readmit) for a `disk` that was replaced and removed, and whose image has been put over the lost
     /// disk `displaced`. It could fill the seats that this one leaves.
     pub fn may_reinstate(&self, disk: DiskId, displaced: DiskId) -> bool {
         let was_removed =

@@ -3,6 +3,7 @@
 mod balance;
 mod regroup;
 mod relief;
+mod slack;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,7 +25,7 @@ pub struct Obstacles {
     pub tried: BTreeSet<PartitionId>,
     /// How full each disk really is.
     pub fill_percent: BTreeMap<DiskId, u64>,
-    /// The disks that seem nearly full, by a report that may be from before their last move.
+    /// The disks whose report may be from before their last move.
     pub outdated: BTreeSet<DiskId>,
     /// The disks that are given up and still answer, as one does that has left its path.
     pub doomed: BTreeSet<DiskId>,
@@ -98,6 +99,11 @@ pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, obstacles: &Obs
     let mut planner = new_planner();
     planner.review_moves();
     planner.evict();
+    if planner.lacks_room_to_reseat {
+        planner = Planner { reseats_one_copy: true, ..new_planner() };
+        planner.review_moves();
+        planner.evict();
+    }
     planner.relieve();
     planner.balance();
     planner.relieve_early();
@@ -134,6 +140,13 @@ struct Planner<'a> {
     map: &'a Map,
     obstacles: &'a Obstacles,
     partition_bytes: u64,
+    /// Whether the disks that are not gone could hold three copies of everything.
+    could_hold_all: bool,
+    /// Whether a survivor has found no room for a second copy.
+    lacks_room_to_reseat: bool,
+    /// Whether each survivor gets only a second copy, so that no third takes the room of another's.
+    /// Later plans add the third by a move.
+    reseats_one_copy: bool,
     layout: Layout<'a>,
     sharing: Sharing,
     joins_per_disk: usize,
@@ -164,6 +177,9 @@ impl<'a> Planner<'a> {
             map,
             obstacles,
             partition_bytes: stored_bytes / u64::from(map.partition_count().max(1)),
+            could_hold_all: slack::could_hold(map, stored_bytes),
+            lacks_room_to_reseat: false,
+            reseats_one_copy: false,
             joins_per_disk,
             joins: vec![0; layout.fleet.disks.len()],
             is_giving: vec![false; layout.fleet.disks.len()],
@@ -291,7 +307,10 @@ impl<'a> Planner<'a> {
 
     fn replace(&mut self, id: PartitionId, from: DiskIndex, reason: Reason) -> Option<()> {
         let best = self.find_disk(id, beside(self.layout.row(id), from), reason)?;
-        let to = self.equal_on_successor(id, from, best).unwrap_or(best);
+        let to = match self.must_leave_slack(id, from, reason) {
+            true => self.successor_with_slack(id, from)?,
+            false => self.equal_on_successor(id, from, best).unwrap_or(best),
+        };
         if self.sharing.group > 1 {
             self.successors.insert(self.layout.triple(id), self.layout.fleet.node_of[to]);
         }
@@ -324,15 +343,21 @@ impl<'a> Planner<'a> {
         }
         let row = self.layout.row(id);
         let mut seats = row.map(|disk| (!self.layout.fleet.disks[disk].is_lost()).then_some(disk));
-        while let Some(vacant) = seats.iter().position(Option::is_none) {
+        // A survivor and one partner can serve, and a third disk can hand over to them.
+        let least = if self.map.losses(id) < REPLICAS { REPLICAS - 1 } else { REPLICAS };
+        let most = if self.reseats_one_copy { least } else { REPLICAS };
+        let (mut found, without_room) = (seats.iter().flatten().count(), self.without_room);
+        while let Some(vacant) = seats.iter().position(Option::is_none).filter(|_| found < most) {
             seats[vacant] = self.find_disk(id, seats.into_iter().flatten(), Reason::Reseat);
             if seats[vacant].is_none() {
                 break;
             }
+            found += 1;
         }
-        // A survivor and one partner can serve, and a third disk can hand over to them.
-        let least = if self.map.losses(id) < REPLICAS { REPLICAS - 1 } else { REPLICAS };
-        let found = Some(seats.iter().flatten().count()).filter(|&found| found >= least)?;
+        if found < least {
+            self.lacks_room_to_reseat |= least < REPLICAS && self.without_room > without_room;
+            return None;
+        }
         let seats: [_; REPLICAS] = std::array::from_fn(|at| seats[at].unwrap_or(row[at]));
         for (from, to) in row.into_iter().zip(seats).filter(|(from, to)| from != to) {
             self.take_seat(id, from, to);

@@ -11,7 +11,8 @@ pub(super) const PLANNED_FILL_PERCENT: u64 = 90;
 /// between the two keeps seats from going to and fro.
 pub const RELIEF_FILL_PERCENT: u64 = 93;
 
-/// A rebuild may go further, as a slow cluster is better than one with two copies.
+/// A rebuild may go further, as a slow cluster is better than one with two copies. But see
+/// `plan/slack.rs` for one that cannot end.
 pub(super) const REBUILD_FILL_PERCENT: u64 = 95;
 
 /// How many bytes of objects the disks in service should be asked to hold, in three copies.

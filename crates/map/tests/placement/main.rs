@@ -3,6 +3,7 @@
 //! `cargo test --release -p cairn-map --test placement -- --nocapture` prints the figures.
 
 mod filling;
+mod short_of_room;
 mod triples;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -363,6 +364,33 @@ fn a_rebuild_fills_what_room_there_is_and_says_what_is_missing() {
     let mut cluster = Cluster::even(3, 1, 1);
     cluster.lose(&[DiskId(1)]);
     assert_eq!(cluster.start(1).shortfall, Some(Shortfall::NowhereToRebuild { partitions: 128 }));
+}
+
+/// Four disks at so many percent, of which the first is given up and has been rebuilt as far as it may.
+fn without_an_absentee(percent: u64) -> Cluster {
+    let mut cluster = Cluster::even(4, 1, 1);
+    cluster.stored_bytes = 64 * TB / 3 * percent / 100;
+    cluster.set_presence(&[DiskId(1)], Presence::GivenUp);
+    cluster.settle(1);
+    cluster
+}
+
+#[test]
+fn a_rebuild_that_cannot_end_leaves_slack_until_its_disk_is_lost() {
+    let fill_percent = |cluster: &Cluster| {
+        let seat_bytes = cluster.stored_bytes / u64::from(cluster.map.partition_count());
+        cluster.seats(&[DiskId(2)]) as u64 * seat_bytes * 100 / (16 * TB)
+    };
+    let mut cluster = without_an_absentee(80);
+    let partitions = cluster.seats(&[DiskId(1)]);
+    assert_eq!(cluster.start(1).shortfall, Some(Shortfall::NoRoomToRebuild { partitions }));
+    assert!((89..=90).contains(&fill_percent(&cluster)));
+    cluster.lose(&[DiskId(1)]);
+    cluster.settle(1);
+    assert!((94..=95).contains(&fill_percent(&cluster)));
+
+    let cluster = without_an_absentee(70);
+    assert_eq!((cluster.seats(&[DiskId(1)]), fill_percent(&cluster)), (0, 93));
 }
 
 #[test]

@@ -11,7 +11,7 @@ use super::steps::{Effect, Plan, Step};
 use super::{Content, Id, Rank, Sight, Stack, Tags, Version};
 
 /// After so many states the search gives up.
-const MOST_STATES: usize = 300_000;
+const MOST_STATES: usize = 1_500_000;
 
 pub(super) enum Verdict {
     Holds,

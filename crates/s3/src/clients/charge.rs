@@ -283,6 +283,15 @@ mod tests {
         Ok(((most_bytes >= MIB).then_some(()), MIB))
     }
 
+    #[tokio::test]
+    async fn only_an_answer_of_over_64_kib_is_charged() {
+        let [connection] = connections();
+        for (bytes, is_charged) in [(64 << 10, false), ((64 << 10) + 1, true)] {
+            let _answer = Charge::for_finished_answer(&connection, vec![0; bytes].into()).unwrap();
+            assert_eq!(connection.body_bytes.load(Relaxed) > 0, is_charged);
+        }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn an_answer_for_which_there_is_no_room_is_not_made() {
         let ([holder, asker], read) = (connections(), Cell::new(0));

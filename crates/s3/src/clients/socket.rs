@@ -22,7 +22,7 @@ use tokio_rustls::TlsAcceptor;
 use cairn_cluster::Share;
 
 use super::connection::FREE_HEAD_BYTES;
-use super::transport::{Counted, Io, Transport};
+use super::transport::{Counted, Io, ReadAhead, Transport};
 use super::{BUFFER_BYTES, Charge, Connection, Resource};
 
 const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
@@ -130,6 +130,7 @@ pub struct Socket {
 /// Between a [`Socket`] and its [`Peer`].
 struct Shared {
     transport: Transport,
+    ahead: ReadAhead,
     /// What is left to send of a `100 Continue`, and what to drop when that is done.
     interim: Option<(&'static [u8], oneshot::Sender<()>)>,
 }
@@ -146,8 +147,9 @@ impl Socket {
             // Boxed, so that a plain connection does not carry the room for this.
             Some(tls) => Box::pin(meter.shake_hands(tcp, tls)).await?,
         };
+        let ahead = ReadAhead::new(&meter.connection);
         Ok(Self {
-            shared: Arc::new(Shared { transport, interim: None }.into()),
+            shared: Arc::new(Shared { transport, ahead, interim: None }.into()),
             buffer_bytes: FREE_HEAD_BYTES as usize,
             buffers: Charge::new(&meter.connection),
             meter,
@@ -202,7 +204,10 @@ pub struct Peer(Weak<Mutex<Shared>>);
 impl Peer {
     /// Looks afresh each time.
     pub fn is_connected(&self) -> bool {
-        self.0.upgrade().is_some_and(|it| matches!(it.lock().transport.has_hung_up(), Ok(false)))
+        self.0.upgrade().is_some_and(|shared| {
+            let Shared { transport, ahead, .. } = &mut *shared.lock();
+            matches!(transport.has_hung_up(ahead), Ok(false))
+        })
     }
 
     /// Sends `100 Continue`. It goes with the next flush, and so follows all of the answer before.
@@ -243,8 +248,13 @@ impl AsyncRead for Socket {
         // hyper doubles its buffer whenever a read fills it, so none may until that is charged.
         let most_bytes = self.buffer_bytes - 1;
         let mut room = (&mut *buffer).limit(most_bytes);
-        let read = self.attempt(Direction::In, context, |mut stream, context| {
-            pin!(stream.read_buf(&mut room)).poll(context)
+        let Self { shared, meter, .. } = &mut *self;
+        let read = meter.attempt(Direction::In, context, |context| {
+            let Shared { transport, ahead, .. } = &mut *shared.lock();
+            match ahead.move_to(&mut room) {
+                Some(bytes) => Poll::Ready(Ok(bytes)),
+                None => pin!(transport.io().read_buf(&mut room)).poll(context),
+            }
         });
         let doubled_bytes = 2 * self.buffer_bytes;
         if matches!(read, Poll::Ready(Ok(bytes)) if bytes == most_bytes)

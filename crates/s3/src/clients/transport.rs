@@ -1,9 +1,12 @@
 //! A client's connection as HTTP sees it, with or without TLS.
 
-use std::io::{self, IoSlice};
+use std::collections::VecDeque;
+use std::io::{self, IoSlice, Read};
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use bytes::{Buf, BufMut};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{ioctl_fionread, retry_on_intr};
 use rustix::net::{RecvFlags, recv};
@@ -12,10 +15,14 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::server::TlsStream;
 
+use super::{Charge, Connection};
+
 /// How a record with an alert begins: in TLS 1.3, where only its length tells, and in TLS 1.2 with
 /// AES-GCM and with ChaCha20. The last byte is the length of the rest.
 const ALERT_HEADERS: [[u8; 5]; 3] = [[23, 3, 3, 0, 19], [21, 3, 3, 0, 26], [21, 3, 3, 0, 18]];
 const MAX_ALERT_BYTES: usize = 5 + 26;
+/// The most that TLS holds of a record which has not come whole.
+const MAX_RECORD_BYTES: usize = 18 << 10;
 
 pub(super) enum Transport {
     Plain(TcpStream),
@@ -43,7 +50,7 @@ impl Transport {
 
     /// Whether a FIN, a reset or TLS's `close_notify` has reached this machine, even if it lies
     /// behind bytes that are unread. Some clients send no FIN until their `close_notify` is answered.
-    pub fn has_hung_up(&mut self) -> io::Result<bool> {
+    pub fn has_hung_up(&mut self, ahead: &mut ReadAhead) -> io::Result<bool> {
         let mut ends = [PollFd::new(self.tcp(), PollFlags::RDHUP | PollFlags::IN)];
         retry_on_intr(|| poll(&mut ends, Some(&Timespec::default())))?;
         let events = ends[0].revents();
@@ -53,13 +60,25 @@ impl Transport {
         let Self::Tls(tls) = self else { return Ok(false) };
         let (Counted { tcp, .. }, session) = tls.get_mut();
         let mut unread_bytes = if events.is_empty() { 0 } else { ioctl_fionread(&*tcp)? as usize };
-        while !session.process_new_packets().map_err(io::Error::other)?.peer_has_closed() {
+        let mut has_room = false;
+        while let state = session.process_new_packets().map_err(io::Error::other)?
+            && !state.peer_has_closed()
+        {
             if unread_bytes == 0 {
                 return Ok(false);
             }
-            // It holds some of a further request, and to decrypt all of that would take memory.
+            // It holds some of a further request. To decrypt all of that takes memory, so it is done only
+            // if the last record may be an alert. With no memory, that must be taken for one.
             if !session.wants_read() && unread_bytes >= MAX_ALERT_BYTES {
-                return ends_with_alert(tcp, unread_bytes);
+                let held_bytes = state.plaintext_bytes_to_read();
+                if !has_room && !ends_with_alert(tcp, unread_bytes)? {
+                    return Ok(false);
+                }
+                has_room = has_room || ahead.reserve(held_bytes + MAX_RECORD_BYTES + unread_bytes);
+                if !has_room {
+                    break;
+                }
+                io::copy(&mut session.reader().take(held_bytes as u64), &mut ahead.bytes)?;
             }
             // Not through tokio, which may not have heard of these bytes yet.
             match session.read_tls(&mut &*SockRef::from(&*tcp))? {
@@ -68,6 +87,33 @@ impl Transport {
             }
         }
         Ok(true)
+    }
+}
+
+/// What has been decrypted to look behind it, and HTTP has yet to read.
+pub(super) struct ReadAhead {
+    bytes: VecDeque<u8>,
+    charge: Charge,
+}
+
+impl ReadAhead {
+    pub fn new(connection: &Arc<Connection>) -> Self {
+        Self { bytes: VecDeque::new(), charge: Charge::new(connection) }
+    }
+
+    fn reserve(&mut self, bytes: usize) -> bool {
+        let has_room = self.charge.for_buffers((self.bytes.len() + bytes) as u64);
+        has_room.then(|| self.bytes.reserve_exact(bytes)).is_some()
+    }
+
+    /// Says how many bytes it has moved, unless it has none.
+    pub fn move_to(&mut self, buffer: &mut impl BufMut) -> Option<usize> {
+        let count = self.bytes.len().min(buffer.remaining_mut());
+        let moved = (!self.bytes.is_empty()).then(|| buffer.put(Buf::take(&mut self.bytes, count)));
+        if self.bytes.is_empty() && self.bytes.capacity() > 0 {
+            *self = Self::new(self.charge.connection());
+        }
+        moved.map(|()| count)
     }
 }
 

@@ -221,7 +221,8 @@ fn narrows_in_another_case(parameter: &str) -> bool {
 }
 
 fn is_cursor(parameter: &str) -> bool {
-    parameter.ends_with("marker") || ["continuation-token", "start-after"].contains(&parameter)
+    parameter.to_ascii_lowercase().ends_with("marker")
+        || ["continuation-token", "start-after"].contains(&parameter)
 }
 
 /// Whether any request may be affected by a parameter.

@@ -2,7 +2,7 @@
 //!
 //! Only under `s3.domain` does a host name one. Elsewhere `docs.example.com/photos/a` is read as the
 //! key `a` in `photos`, though its sender may have meant `photos/a` in `docs`. Nothing in the request
-//! tells which, so it is refused if `docs` is a bucket of the sender's.
+//! tells which, so it is refused if `docs` is a bucket of the sender's, or one that it might change.
 
 use std::net::Ipv4Addr;
 
@@ -10,6 +10,8 @@ use cairn_map::{AccessKey, Bucket, Map, Right};
 use hyper::HeaderMap;
 use hyper::header::HOST;
 use s3s::{S3Result, s3_error};
+
+use super::permit::Need;
 
 /// No bucket has a longer name.
 const MAX_BUCKET_BYTES: usize = 63;
@@ -37,14 +39,14 @@ impl Host {
         }
     }
 
-    /// For a host outside the domain: refuses a request in which `key` may mean another bucket than
-    /// the one `in_path`. So too one that `creates` a bucket which would put later ones in that doubt.
-    pub fn check(&self, map: &Map, key: &AccessKey, in_path: &str, creates: bool) -> S3Result<()> {
+    /// For a host outside the domain: refuses a request in which `key` may mean the host's bucket. If that
+    /// is `in_path` too, the object's key is still in doubt. So too one that creates such a bucket.
+    pub fn check(&self, map: &Map, key: &AccessKey, in_path: &str, need: Need) -> S3Result<()> {
         let ends = self.0.match_indices('.').map(|(end, _)| end);
         let mut names = ends.take_while(|&end| end <= MAX_BUCKET_BYTES).map(|end| &self.0[..end]);
         let doubtful = names.find(|&name| match map.bucket_named(name) {
-            Some(bucket) => name != in_path && is_used_by(key, bucket),
-            None => name == in_path && creates,
+            Some(bucket) => is_used_by(key, bucket) || may_change(key, bucket, need),
+            None => name == in_path && need == Need::Creation,
         });
         doubtful.map_or(Ok(()), |name| {
             let (whole, rest) = (&self.0, &self.0[name.len() + 1..]);
@@ -57,8 +59,14 @@ impl Host {
     }
 }
 
+/// Whoever owns the bucket: a change that is misread destroys something, and a refusal does not.
+fn may_change(key: &AccessKey, bucket: &Bucket, need: Need) -> bool {
+    matches!(need, Need::Right(right) if right > Right::Read)
+        && key.right_on(bucket) > Some(Right::Read)
+}
+
 /// A right on all buckets does not count for one that another key owns. Otherwise that key could
-/// shut this one out, by naming a bucket after the cluster's host.
+/// keep this one from reading, by naming a bucket after the cluster's host.
 fn is_used_by(key: &AccessKey, bucket: &Bucket) -> bool {
     bucket.grants.contains_key(&key.id)
         || bucket.prefix_grants.contains_key(&key.id)

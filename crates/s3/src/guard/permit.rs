@@ -138,7 +138,7 @@ impl Application<'_> {
         let current = self.signer.map(|it| it.current(map)).transpose()?;
         let signer = current.as_ref();
         if let Some((host, signer)) = self.other_host.as_ref().zip(signer) {
-            host.check(map, &signer.key, self.bucket, self.need == Need::Creation)?;
+            host.check(map, &signer.key, self.bucket, self.need)?;
         }
         let find = |name: &str, right, usage: &Usage| match map.bucket_named(name) {
             Some(bucket) => check(signer, right, bucket, usage).map(|()| Access {

@@ -51,6 +51,7 @@ impl Guard {
         signer: &mut Option<Signer>,
     ) -> S3Result<(&'static Operation, Permit, HttpRequest)> {
         let bucket = &head.bucket().to_owned();
+        let began = self.start_of(&head, connection.address);
         let Head { mut parts, mut query, .. } = head;
         query.restore_headers(&mut parts.headers)?;
         operation.sift_query(&mut query)?;
@@ -66,7 +67,7 @@ impl Guard {
         let form = tokio::time::timeout(self.config.stall_timeout(), form).await;
         let Form { mut fields, filename, rest } = form.map_err(|_| payload::stalled())??;
 
-        let (found, policy) = self.authenticate_form(&fields).await?;
+        let (found, policy) = self.authenticate_form(&fields, began).await?;
         let signer = &*signer.insert(found);
         fields.retain(|name, _| {
             !UNLIMITED.contains(&name.as_str()) && !name.starts_with("x-ignore-")
@@ -110,7 +111,11 @@ impl Guard {
         Ok((operation, permit, Request::from_parts(parts, Body::empty())))
     }
 
-    async fn authenticate_form(&self, fields: &Fields) -> S3Result<(Signer, PostPolicy)> {
+    async fn authenticate_form(
+        &self,
+        fields: &Fields,
+        began: OffsetDateTime,
+    ) -> S3Result<(Signer, PostPolicy)> {
         let field = |name| fields.get(name).map(String::as_str).ok_or_else(permit::unsigned);
         let policy = field("policy")?;
         let token = field(TOKEN).ok();
@@ -130,7 +135,7 @@ impl Guard {
         };
         let policy = PostPolicy::from_base64(policy)
             .map_err(|error| s3_error!(InvalidPolicyDocument, "{error}"))?;
-        let left = OffsetDateTime::from(policy.expiration.clone()) - OffsetDateTime::now_utc();
+        let left = OffsetDateTime::from(policy.expiration.clone()) - began;
         if left.is_negative() {
             return Err(s3_error!(AccessDenied, "the policy has expired"));
         } else if left.whole_seconds() > MAX_VALIDITY_S + MAX_SKEW_S {

@@ -24,6 +24,7 @@ use crate::text::{self, hex};
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const S3: &str = "s3";
+const EXPECTS: [&str; 2] = ["100-continue", "100-Continue"];
 
 /// The parameter that makes a URL a presigned one, and the others that go with it.
 pub const SIGNATURE: &str = "X-Amz-Signature";
@@ -201,10 +202,14 @@ impl<'a> Claim<'a> {
         keys: &SigningKeys,
     ) -> S3Result<Option<Chain>> {
         let key = self.signing_key(secret, keys);
+        // Go's SDK 1 signs `Expect` when it tries again, in either spelling, and nginx removes that.
+        let spellings = if self.covers("expect") { &EXPECTS[..] } else { &EXPECTS[..1] };
         let is_signed = |path: &str| {
-            let request_hash = self.hash_request(path, query);
-            let start = [ALGORITHM, &self.timestamp, self.scope()].map(str::as_bytes);
-            signs(&key, &start, &[&hex(&request_hash)], self.signature.as_bytes())
+            spellings.iter().find_map(|expect| {
+                let request_hash = self.hash_request(path, query, expect);
+                let start = [ALGORITHM, &self.timestamp, self.scope()].map(str::as_bytes);
+                signs(&key, &start, &[&hex(&request_hash)], self.signature.as_bytes())
+            })
         };
         // Most clients sign the path as they send it; the rest, as S3 would encode it.
         let path = self.request.uri.path();
@@ -228,8 +233,8 @@ impl<'a> Claim<'a> {
         key
     }
 
-    /// The hash of the canonical request.
-    fn hash_request(&self, path: &str, query: &Query) -> [u8; 32] {
+    /// The hash of the canonical request, with `expect` for such a header that is signed and absent.
+    fn hash_request(&self, path: &str, query: &Query, expect: &str) -> [u8; 32] {
         let mut hash = Sha256::new();
         for line in [self.request.method.as_str(), path, &query.canonical()] {
             hash.update(line);
@@ -241,6 +246,7 @@ impl<'a> Claim<'a> {
             let mut values = self.request.headers.get_all(name).iter().map(HeaderValue::as_bytes);
             // The JavaScript SDK 2 lists a header as signed, and puts its value only in the URL.
             let first = values.next().or_else(|| query.header(name).map(str::as_bytes));
+            let first = first.or_else(|| (name == "expect").then_some(expect.as_bytes()));
             for (index, value) in first.into_iter().chain(values).enumerate() {
                 hash.update(if index > 0 { "," } else { "" });
                 hash_words(&mut hash, value);

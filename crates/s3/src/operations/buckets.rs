@@ -59,7 +59,7 @@ impl Operations {
                 self.coordinator.create_bucket(&bucket, grouping_depth.unwrap_or(0), access).await
             }
             // It is not tried, as the bucket may be removed meanwhile.
-            Err(_) if exists && self.confirm_bucket(&bucket).await.is_ok() => {
+            Err(_) if exists && self.coordinator.keep_bucket(&bucket).await.is_ok() => {
                 Err(Error::BucketExists)
             }
             Err(refusal) => return Err(refusal),

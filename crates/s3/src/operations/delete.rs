@@ -68,10 +68,7 @@ impl Operations {
             .concat();
         let mut outcomes = self.coordinator.node().in_batches(deletes).await;
         outcomes.sort_by_key(|(place, _)| *place);
-        // Some clients look only at the status, and none sends a batch again after a 200.
-        if outcomes.iter().all(|(_, outcome)| outcome.as_ref().is_err_and(is_outage)) {
-            outcomes.swap_remove(0).1?;
-        }
+        require_progress(&outcomes)?;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for ((_, outcome), object) in outcomes.into_iter().zip(batch.objects) {
             let (key, version_id) = (echoed(object.key.clone()), object.version_id);
@@ -195,6 +192,17 @@ fn in_turns(objects: &[ObjectIdentifier]) -> Vec<Vec<usize>> {
     places.chunk_by(take_turns).map(Vec::from).collect()
 }
 
+/// Fails a batch of which every entry met an outage. Some clients look only at the status, and none
+/// sends a batch again after a 200.
+///
+/// `SlowDown` promises that nothing was done, so the batch gets it only if every entry did.
+fn require_progress(outcomes: &[(usize, Outcome)]) -> S3Result<()> {
+    let outages = outcomes.iter().map(|(_, it)| it.as_ref().err().filter(|it| is_outage(it)));
+    let outages = outages.collect::<Option<Vec<_>>>().unwrap_or_default();
+    let worst = outages.into_iter().min_by_key(|it| *it.code() == SlowDown);
+    worst.map_or(Ok(()), |it| Err(repeated(it)))
+}
+
 fn is_outage(error: &S3Error) -> bool {
     matches!(error.code(), ServiceUnavailable | SlowDown)
 }
@@ -219,6 +227,19 @@ async fn map_in_slices<'a, T, U>(items: &'a [T], work: impl Fn(&'a T) -> U) -> V
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_batch_is_said_to_be_shed_only_if_every_entry_was() {
+        for (entries, expected) in [
+            ([Some(SlowDown), Some(ServiceUnavailable)], Some(ServiceUnavailable)),
+            ([Some(ServiceUnavailable), Some(SlowDown)], Some(ServiceUnavailable)),
+            ([Some(SlowDown), Some(SlowDown)], Some(SlowDown)),
+            ([Some(SlowDown), None], None),
+        ] {
+            let outcomes = entries.map(|it| (0, it.map_or(Ok(None), |it| Err(S3Error::new(it)))));
+            assert_eq!(require_progress(&outcomes).err().map(|it| it.code().clone()), expected);
+        }
+    }
 
     #[tokio::test]
     async fn other_tasks_run_between_slow_checks_of_a_batch() {

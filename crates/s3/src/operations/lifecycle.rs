@@ -57,7 +57,8 @@ impl Operations {
         object: &ObjectInfo,
         tags: impl FnOnce() -> Option<Tags>,
     ) -> Option<String> {
-        key::check_mode(name.as_bytes(), bucket.settings.versioning).ok()?;
+        let level = self.coordinator.node().peek_map().active_level();
+        key::check_mode(name.as_bytes(), bucket.settings.versioning, level).ok()?;
         let tags = std::cell::LazyCell::new(|| tags().unwrap_or_default().into_map());
         let rules = bucket.settings.lifecycle.rules_for(name.as_bytes()).filter(|it| {
             it.filter.admits_size(object.size_bytes)

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use base64_simd::URL_SAFE_NO_PAD;
 use cairn_cluster::{ListQuery, Listing, MAX_KEY_BYTES, ObjectInfo, UploadId};
-use cairn_map::Bucket;
+use cairn_map::{Bucket, Level};
 use hyper::HeaderMap;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
@@ -21,13 +21,22 @@ pub fn page_size(wanted: Option<i32>) -> S3Result<usize> {
     size.try_into().map_err(|_| s3_error!(InvalidArgument, "a page's size cannot be negative"))
 }
 
-/// Release 0.2.0 could store the empty key, but clients take an empty marker for none. This one is
-/// too long to be any other key's.
-static EMPTY_KEYS_MARKER: LazyLock<String> = LazyLock::new(|| "-".repeat(MAX_KEY_BYTES + 1));
+/// A marker that begins so is too long to be a key, and goes on with its key in Base64.
+static OPAQUE: LazyLock<String> = LazyLock::new(|| "-".repeat(MAX_KEY_BYTES + 1));
 
-/// What a client sends to get the page after `listing`.
+fn opaque_marker(key: &str) -> String {
+    OPAQUE.clone() + &URL_SAFE_NO_PAD.encode_to_string(key)
+}
+
+fn key_of(marker: String) -> String {
+    let key = marker.strip_prefix(&*OPAQUE).and_then(|it| URL_SAFE_NO_PAD.decode_to_vec(it).ok());
+    key.and_then(|it| it.try_into().ok()).unwrap_or(marker)
+}
+
+/// What a client sends to get the page after `listing`. Release 0.2.0 could store the empty key, but
+/// clients take an empty marker for none.
 pub fn next_marker<T>(listing: &Listing<T>) -> Option<String> {
-    listing.next.as_ref().map(|key| if key.is_empty() { &*EMPTY_KEYS_MARKER } else { key }).cloned()
+    listing.next.clone().map(|key| if key.is_empty() { opaque_marker(&key) } else { key })
 }
 
 /// A page that was asked for, and how to write the keys on it. XML cannot carry every key, so
@@ -49,7 +58,6 @@ impl Page {
         if encoding.as_ref().is_some_and(|name| name.as_str() != EncodingType::URL) {
             return Err(s3_error!(InvalidArgument, "the only encoding-type is url"));
         }
-        let key_of = |marker| if marker == *EMPTY_KEYS_MARKER { String::new() } else { marker };
         let query = ListQuery {
             prefix: prefix.unwrap_or_default(),
             delimiter: delimiter.filter(|text| !text.is_empty()),
@@ -76,6 +84,18 @@ impl Page {
                 && (it >= ' ' || matches!(it, '\t' | '\n'))
         };
         if prefix.chars().all(is_plain) { Some(prefix.clone()) } else { self.write(prefix) }
+    }
+
+    /// With no delimiter S3 gives no marker, so clients' mistakes go unnoticed there. minio-js does not decode
+    /// one, and with none rclone decodes the last key twice. This one reads the same either way.
+    fn write_marker_for_either_reader<T>(
+        &self,
+        listing: &Listing<T>,
+        level: Level,
+    ) -> Option<String> {
+        let (key, written) = (listing.next.as_ref()?, self.write_if_any(&next_marker(listing))?);
+        let is_needed = self.query.delimiter.is_none() && written != *key;
+        Some(if is_needed && level >= Level::THIRD { opaque_marker(key) } else { written })
     }
 
     pub fn write_if_any(&self, key: &Option<String>) -> Option<String> {
@@ -127,10 +147,11 @@ impl Operations {
             request.input;
         let page = Page::new(prefix, delimiter, marker, max_keys, encoding_type, &request.headers)?;
         let listing = self.list(permit(&request.extensions).bucket(), &page.query).await?;
+        let level = self.coordinator.node().peek_map().active_level();
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(bucket),
             marker: page.write(page.query.after.as_deref().unwrap_or_default()),
-            next_marker: page.write_if_any(&next_marker(&listing)),
+            next_marker: page.write_marker_for_either_reader(&listing, level),
             contents: page.objects(&listing, true),
             common_prefixes: page.prefixes(&listing),
             is_truncated: Some(listing.next.is_some()),

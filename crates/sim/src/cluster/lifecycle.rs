@@ -57,25 +57,35 @@ impl World {
         if rules.is_empty() {
             return Ok(());
         }
-        // What is damaged or disputed does not expire.
-        let may_be_spoilt = || {
-            self.drives().any(|(_, it)| it.is_harmed())
-                || self.map().has_had_doubts()
-                || self.map().rebuilt_at().0 > 0
-        };
-        if self.layout.demands_settled_keys && !may_be_spoilt() {
+        if self.layout.demands_settled_keys {
             self.set_rules(&rules).await?;
             until_nothing(async || {
-                match self.client(self.any_machine().id).list_versions("", 100).await {
-                    _ if may_be_spoilt() => None,
-                    Ok(names) => overdue(&rules, &names),
-                    Err(error) => Some(format!("what is to expire cannot be listed: {error}")),
-                }
+                let obstacle = match self.client(self.any_machine().id).list_versions("", 100).await
+                {
+                    Ok(names) => overdue(&rules, &names)?,
+                    Err(error) => format!("what is to expire cannot be listed: {error}"),
+                };
+                (!self.has_spoilt_versions()).then_some(obstacle)
             })
             .await?;
             trace::count("runs in which all that was due had to expire");
         }
         self.set_rules(&[]).await
+    }
+
+    /// What is damaged, disputed or in doubt does not expire.
+    fn has_spoilt_versions(&self) -> bool {
+        let map = self.map();
+        let has_any = |disk| {
+            let store = self.drive(disk).contents().in_use();
+            store.entries.values().any(|it| it.is_damaged() || it.version.is_disputed())
+        };
+        let has_cause = self.drives().any(|(_, it)| it.is_harmed())
+            || map.has_had_doubts()
+            || map.rebuilt_at().0 > 0;
+        has_cause
+            && (map.doubted().next().is_some()
+                || map.disks().filter(|it| !it.is_lost()).any(has_any))
     }
 
     async fn set_rules(self: &Rc<Self>, rules: &[LifecycleRule]) -> Result<(), Violation> {
@@ -93,18 +103,20 @@ fn overdue(rules: &[LifecycleRule], names: &BTreeMap<String, Vec<ObjectInfo>>) -
     let now_ms = DAWN_MS + executor::now().as_millis() as u64;
     // Of two clocks that differ, the later dates a write.
     let is_dated_ahead = |it: &ObjectInfo| it.attributes.modified_ms > now_ms;
-    names.iter().filter(|it| !it.1.iter().any(is_dated_ahead)).find_map(|(name, versions)| {
+    names.iter().find_map(|(name, versions)| {
         let is_doomed = |&(at, version): &(usize, &ObjectInfo)| {
             let newer = versions[..at].iter().skip(1).filter(|it| !it.is_marker()).count();
             let mut rules = rules.iter().filter(|it| {
                 name.starts_with(it.filter.prefix()) && it.filter.admits_size(version.size_bytes)
             });
-            rules.any(|rule| match (at, version.is_marker()) {
-                (0, false) => matches!(rule.current, Some(Expiration::Days(_))),
-                (0, true) => rule.current.is_some() && versions.len() == 1,
-                _ if version.lock().binds_at(now_ms) => false,
-                _ => rule.noncurrent.is_some_and(|it| newer >= it.newer_versions as usize),
-            })
+            // The days of a noncurrent version count from the date of the one above it, or its own.
+            !versions[at.saturating_sub(1)..=at].iter().any(is_dated_ahead)
+                && rules.any(|rule| match (at, version.is_marker()) {
+                    (0, false) => matches!(rule.current, Some(Expiration::Days(_))),
+                    (0, true) => rule.current.is_some() && versions.len() == 1,
+                    _ if version.lock().binds_at(now_ms) => false,
+                    _ => rule.noncurrent.is_some_and(|it| newer >= it.newer_versions as usize),
+                })
         };
         let (_, version) = versions.iter().enumerate().find(is_doomed)?;
         Some(format!("{version:?} of {name} does not expire"))

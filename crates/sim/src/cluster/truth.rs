@@ -72,9 +72,9 @@ impl World {
     /// The drives that have failed or been swapped under their nodes, and those whose nodes are
     /// down, paused, or cannot count on reaching all others. Each comes with the time.
     pub(super) fn out_of_reach(&self) -> Vec<(Duration, Drive)> {
-        let away = self
-            .drives()
-            .filter(|(it, drive)| self.is_away(it, drive) || self.is_swapped(it, drive));
+        let away = self.drives().filter(|(it, drive)| {
+            self.is_away(it, drive) || self.is_swapped(it, drive) || self.is_masked(it, drive)
+        });
         away.map(|(_, drive)| (executor::now(), drive)).collect()
     }
 
@@ -95,6 +95,17 @@ impl World {
         })
     }
 
+    /// Whether its node has no store on `drive` and can open none, as the last writes of a store whose
+    /// medium was swapped lie unflushed over the other one. An autopsy does not see those.
+    fn is_masked(&self, machine: &Machine, drive: &Drive) -> bool {
+        !self.is_served(machine, drive) && drive.is_masked_by_its_cache()
+    }
+
+    fn is_served(&self, machine: &Machine, drive: &Drive) -> bool {
+        let (map, slot) = (self.map(), machine.drives().iter().position(|it| it == drive));
+        slot.and_then(|slot| self.replica(machine.disk_in(&map, slot)?)).is_some()
+    }
+
     fn is_away(&self, machine: &Machine, drive: &Drive) -> bool {
         machine.host().is_none()
             || machine.life().is_some_and(|life| life.process.is_paused())
@@ -105,10 +116,8 @@ impl World {
 
     /// Whether its node has not opened `drive`, which lets no write through.
     fn is_unwritable(&self, machine: &Machine, drive: &Drive) -> bool {
-        let (map, slot) = (self.map(), machine.drives().iter().position(|it| it == drive));
-        let replica = || slot.and_then(|slot| self.replica(machine.disk_in(&map, slot)?));
         let faults = drive.disk().faults();
-        faults.write_error.max(faults.flush_error) >= 1.0 && replica().is_none()
+        faults.write_error.max(faults.flush_error) >= 1.0 && !self.is_served(machine, drive)
     }
 
     /// Whether a drive was out of reach at some time between two.

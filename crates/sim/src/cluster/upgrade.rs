@@ -10,7 +10,6 @@ use cairn_map::{Level, NodeId};
 
 use super::machinery::{dice, executor, trace};
 use super::{Machine, World, ms};
-use crate::Violation;
 
 /// What has been done so far.
 #[derive(Default)]
@@ -65,7 +64,6 @@ impl Upgrade {
         match executor::timeout(ms(2000), raise).await.flatten() {
             Some(Ok((_, Level::LATEST))) => {
                 trace::count("acknowledged raises");
-                world.promised_level.set(Level::LATEST);
                 let (map, upgraded) = (world.map(), self.upgraded.borrow());
                 let is_old = |it: &&Rc<Machine>| !upgraded.contains(&it.id);
                 let first = &world.machines()[..world.layout.nodes as usize];
@@ -80,22 +78,17 @@ impl Upgrade {
 }
 
 impl World {
-    /// A healed cluster has the level that an operator was told it has.
-    pub(super) fn check_level(&self) -> Result<(), Violation> {
-        let (level, promised) = (self.map().level(), self.promised_level.get());
-        match level < promised {
-            true => Err(Violation(format!("the cluster went back from {promised} to {level}"))),
-            false => Ok(()),
-        }
-    }
-
     /// Has node `through` raise the feature level. `None` if it is down.
     pub async fn raise_level(&self, through: NodeId) -> Option<Result<(Level, Level), RaiseError>> {
+        let asked = executor::now();
         let raised = self.machine(through).perform(async |host| host.raise_level().await).await;
         tracing::info!(
             "the operator asks n{} to raise the level, and is told {raised:?}",
             through.0
         );
+        if let Some(Ok((_, level))) = raised {
+            self.promised_level.note(level, asked);
+        }
         raised
     }
 }

@@ -9,7 +9,7 @@ use cairn_cluster::key::{Kind, Parsed};
 use cairn_cluster::{Operation, Replica};
 use cairn_disk::Image;
 use cairn_map::registry::{Call, Position, Snapshot};
-use cairn_map::{Bucket, Change, ClusterId, Disk, DiskId, Level, Map, NodeId, PartitionId};
+use cairn_map::{Bucket, Change, ClusterId, Disk, DiskId, Map, NodeId, PartitionId};
 use cairn_store::Key;
 
 use super::layout::ms;
@@ -50,8 +50,9 @@ pub struct World {
     pub founding: Call,
     /// Each request in flight holds a clone.
     pub(super) requests: Rc<()>,
-    /// The highest feature level that an operator was told is in force.
-    pub(super) promised_level: Cell<Level>,
+    /// Set by a scene that gives a removed bucket a cause to come back which the oracle cannot see.
+    pub buckets_may_return: Cell<bool>,
+    pub(super) promised_level: oracle::PromisedLevel,
 }
 
 impl World {
@@ -71,7 +72,8 @@ impl World {
         let (history, orders, absences, wipes, tags, timelines, machines, requests) =
             Default::default();
         let world = Rc::new(Self {
-            promised_level: layout.first_level.into(),
+            buckets_may_return: false.into(),
+            promised_level: oracle::PromisedLevel::default(),
             layout,
             network,
             registry,
@@ -314,10 +316,8 @@ fn first_map(layout: &Layout) -> Map {
     let mut map = Map::new(cluster, (dice::bits(), dice::bits()))
         .omitting(layout.omit)
         .starting_at(layout.first_level);
-    let nodes = (1..=layout.nodes).map(|id| {
-        let [name, zone, address] = Machine::identity(NodeId(id), layout);
-        Change::PutNode { name, zone, address }
-    });
+    let nodes = (1..=layout.nodes).map(|id| Machine::identity(NodeId(id), layout)).collect();
+    let nodes = Change::founding(nodes, layout.upkeep.first_nodes, layout.first_level).into_iter();
     let grouping_depth = layout.grouping_depth;
     let bucket = Change::CreateBucket {
         name: BUCKET.into(),

@@ -139,6 +139,27 @@ fn scrub_and_gc_each_find_a_bad_sector_and_lose_only_what_lay_in_it() {
     }
 }
 
+/// A real drive takes seconds over each such read, and nothing else is collected meanwhile.
+#[test]
+#[should_panic(expected = "too many reads of a bad sector in a row")]
+fn known_issue_gc_reads_a_bad_sector_many_times_in_a_row() {
+    let disk = Fixture::new(32);
+    (0..30).for_each(|n| assert_eq!(disk.put(n, 1, &body(n, 2_000)), Ok(Written::Applied)));
+    (0..30).step_by(2).for_each(|n| assert_eq!(disk.delete(n, 2), Ok(Written::Applied)));
+    disk.wait(disk.store.checkpoint()).unwrap();
+    let offset = only(disk.find(&body(3, 2_000)[1_100..1_120]));
+    disk.rig.disk().spoil_sector(offset);
+    let failed_reads = || disk.rig.disk().counters().errors;
+    for _ in 0..4 {
+        let before = failed_reads();
+        disk.store.reclaim();
+        disk.settle();
+        let reads = failed_reads() - before;
+        assert!(reads <= 3, "too many reads of a bad sector in a row: {reads}");
+    }
+    assert!(failed_reads() > 0, "its extent was never collected");
+}
+
 #[test]
 fn an_upload_whose_chunk_rots_before_it_is_moved_is_not_acknowledged() {
     let (disk, bytes) = (Fixture::new(32), body(0, 10_000));

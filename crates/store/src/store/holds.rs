@@ -169,6 +169,16 @@ impl Holds {
         hold(&chunk, medium);
     }
 
+    /// Adds a `chunk` that has an owner already, and so needs no room.
+    pub fn share_chunk(&mut self, id: HoldId, chunk: Chunk, medium: &mut Medium) {
+        let Some(upload) = self.uploads.get_mut(&id) else { return };
+        upload.received_bytes += u64::from(chunk.body_bytes);
+        upload.unreserved_bytes = upload.unreserved_bytes.saturating_sub(chunk.body_bytes.into());
+        upload.chunks.push(chunk);
+        medium.extents.sharing.link(&[chunk]);
+        hold(&chunk, medium);
+    }
+
     pub fn release(&mut self, id: HoldId, medium: &mut Medium) {
         if let Some(upload) = self.uploads.remove(&id) {
             self.reserved_bytes -= upload.reserved_bytes.unwrap_or(0);

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use self::load::{Export, Exported};
-use self::plan::Leave;
+use self::plan::{Leave, Plan};
 use super::client::{InDoubt, PutBackSession};
 use super::{AdminArgs, AdminClient};
 use crate::admin::parting::{Origin, Parting};
@@ -80,6 +80,10 @@ impl plan::Past for Destination<'_> {
             (Some(_), None) => Origin::Unknown,
             (Some(parting), Some(disk)) => parting.origin(disk, partition, write),
         }
+    }
+
+    fn is_the_same_bucket(&self) -> bool {
+        self.parting.is_some()
     }
 }
 
@@ -204,7 +208,7 @@ impl PutBackArgs {
         exported: &Exported,
     ) -> Result<Progress> {
         let held = session.holdings(bucket.name, key)?;
-        let steps = plan::steps(exported, &held, bucket, self.leave)?;
+        let Plan { steps, undone } = plan::make(exported, &held, bucket, self.leave)?;
         // The node checks each file too, but too late for the writes before it.
         steps.iter().skip(1).try_for_each(|line| self.check_file(line))?;
         let mut over = held.current.clone();
@@ -228,12 +232,10 @@ impl PutBackArgs {
                 Err(why) => return Ok(Progress::cut_short(&steps, done, &why)),
             };
         }
-        Ok(match exported.lost_newest() {
-            _ if steps.is_empty() => Progress::AlreadyThere,
-            Some((_, loss)) => {
-                Progress::Unfinished(format!("{loss}; the newest that was saved is current"))
-            }
-            None => Progress::PutBack,
+        Ok(match (steps.is_empty(), undone.is_empty()) {
+            (_, false) => Progress::Unfinished(undone.join("; ")),
+            (true, true) => Progress::AlreadyThere,
+            (false, true) => Progress::PutBack,
         })
     }
 

@@ -4,9 +4,10 @@
 //! what the first has written. A client may have written the same, so such a likeness is a reason to
 //! skip a line, and never one to write.
 //!
-//! That the cluster lacks a line is a reason to write it only if the cluster has never had it.
+//! That the cluster lacks a line is a reason to write it only in another bucket. In its own, a client may
+//! have deleted it, even if it took an earlier run to put it there.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use cairn_cluster::{ObjectLock, VersionId};
 use cairn_map::PartitionId;
 use cairn_store::Version;
@@ -16,14 +17,17 @@ use crate::admin::parting::Origin;
 use crate::admin::put_back::{Held, Holdings};
 use crate::offline::listing::{Absent, Line};
 
-// Both are off by default, as either can undo what a client did later. Give them once you have looked
+// All are off by default, as each can undo what a client did later. Give them once you have looked
 // at what was left. No gain was measured. See `journal/putting-an-export-back.md`.
 #[derive(Clone, Copy, Default, clap::Args)]
 pub struct Leave {
-    /// Also where the cluster has something under the key that may be newer. Without versioning that is destroyed
+    /// Also where the cluster has something under the key that may be newer, or that a delete marker would hide. Without versioning that is destroyed
     #[arg(long)]
     overwrite: bool,
-    /// Also what may have been deleted: what the cluster may once have had, disputed objects, and those of removed buckets
+    /// Also, in its own bucket, what the disk took after it diverged. A client may have deleted that key, or what an earlier run wrote
+    #[arg(long)]
+    fill: bool,
+    /// Also what may have been deleted: what the cluster may once have had, disputed objects, and those of removed buckets. It includes --fill
     #[arg(long)]
     pub disputed: bool,
 }
@@ -32,6 +36,9 @@ pub struct Leave {
 pub trait Past {
     /// Of a write on the disk. Of one in the cluster, it tells only whether that is shared.
     fn origin(&self, partition: PartitionId, write: Version) -> Origin;
+
+    /// Whether it is the very bucket that was exported.
+    fn is_the_same_bucket(&self) -> bool;
 }
 
 /// One key in the cluster.
@@ -40,35 +47,61 @@ struct Kept<'a> {
     past: &'a dyn Past,
 }
 
-/// The lines to write, in order. An error says why the key is left.
-pub fn steps<'a>(
+/// What to do with one key.
+pub struct Plan<'a> {
+    /// The lines to write, in order.
+    pub steps: Vec<&'a Line>,
+    /// What the key will lack even so, for the operator.
+    pub undone: Vec<String>,
+}
+
+/// An error says why the key is left. Either way, each delete that the cluster lacks is named.
+pub fn make<'a>(
     exported: &'a Exported,
     held: &Holdings,
     past: &dyn Past,
     leave: Leave,
-) -> Result<Vec<&'a Line>> {
+) -> Result<Plan<'a>> {
     let kept = Kept { held, past };
-    let steps = kept.writes(&exported.lines, leave)?;
-    if leave.overwrite && !steps.is_empty() {
-        return Ok(steps);
+    let steps = kept.steps(exported, leave);
+    let overwrites = leave.overwrite && steps.as_ref().is_ok_and(|it| !it.is_empty());
+    // To repeat such a delete would destroy what is put back.
+    let is_replaced = |it: &Absent| overwrites && !held.keeps_versions && is_null(&it.version_id);
+    let deletes = exported.absent.iter().filter(|it| it.is_deleted() && !is_replaced(it));
+    let mut undone = Vec::from_iter(deletes.filter_map(|it| kept.lacks_delete(it)));
+    match steps {
+        Ok(steps) if overwrites || undone.is_empty() => {
+            if let Some((_, loss)) = exported.lost_newest().filter(|_| overwrites) {
+                undone.push(format!("{loss}; the newest that was saved is current"));
+            }
+            return Ok(Plan { steps, undone });
+        }
+        Ok(_) => {}
+        Err(why) => undone.insert(0, why.to_string()),
     }
-    if let Some((newest, loss)) = exported.lost_newest() {
-        ensure!(
-            steps.is_empty(),
-            "{loss}; add --overwrite to make the newest that was saved current"
-        );
-        let is_there = kept.version(&newest.version_id).is_some_and(|it| {
-            it.write.is_same_write(newest.write) || kept.has_replaced(it, newest.write)
-        });
-        ensure!(is_there, "{loss}, and the cluster lacks it");
-    }
-    let deletes = exported.absent.iter().filter(|it| it.is_deleted());
-    let deletes = Vec::from_iter(deletes.filter_map(|it| kept.lacks_delete(it)));
-    ensure!(deletes.is_empty(), "{}", deletes.join("; "));
-    Ok(steps)
+    bail!("{}", undone.join("; "))
 }
 
 impl Kept<'_> {
+    /// The lines to write, whatever the disk's side has deleted by id.
+    fn steps<'a>(&self, exported: &'a Exported, leave: Leave) -> Result<Vec<&'a Line>> {
+        let steps = self.writes(&exported.lines, leave)?;
+        match exported.lost_newest() {
+            None => {}
+            Some((newest, loss)) if steps.is_empty() => {
+                let is_there = self.version(&newest.version_id).is_some_and(|it| {
+                    it.write.is_same_write(newest.write) || self.has_replaced(it, newest.write)
+                });
+                ensure!(is_there, "{loss}, and the cluster lacks it");
+            }
+            Some((_, loss)) => ensure!(
+                leave.overwrite,
+                "{loss}; add --overwrite to make the newest that was saved current"
+            ),
+        }
+        Ok(steps)
+    }
+
     fn version(&self, id: &str) -> Option<&Held> {
         self.held.versions.iter().find(|it| it.version_id == id)
     }
@@ -129,10 +162,12 @@ impl Kept<'_> {
                 line.version_id
             );
         }
-        // That would delete an object again which somebody may have brought back.
-        hits_another |= lines[newest].file.is_none()
-            && may_be_deleted(&&lines[newest])
-            && held.first().is_some_and(|it| it.description.is_some());
+        let may_fill = leave.fill || leave.disputed || !self.past.is_the_same_bucket();
+        // A key that was emptied looks like one that was never written.
+        ensure!(
+            may_fill || !held.is_empty(),
+            "the cluster has nothing under it, and may have deleted it; add --fill to write it"
+        );
         if !self.held.keeps_versions {
             // Each write then replaces the null version.
             let null = held.iter().position(|it| is_null(&it.version_id)).map(|nth| twins[nth]);
@@ -151,6 +186,20 @@ impl Kept<'_> {
             false => "what the cluster has there may be newer than what it lacks",
         };
         ensure!(leave.overwrite || !hits_another, "{doubt}; add --overwrite to write over it");
+        // The cluster's side may want that object, or have brought it back.
+        let hides_an_object = steps.iter().any(|it| it.file.is_none())
+            && held.first().is_some_and(|it| it.description.is_some());
+        ensure!(
+            leave.overwrite || !hides_an_object,
+            "the disk has a delete marker that would hide the cluster's object; add --overwrite to \
+             write it"
+        );
+        // Nothing records what an earlier run has written.
+        ensure!(
+            may_fill || leave.overwrite,
+            "the cluster lacks its newest version; add --fill to write it, unless a client has \
+             deleted that since an earlier run"
+        );
         Ok(steps)
     }
 
@@ -208,11 +257,15 @@ mod tests {
 
     use super::*;
 
-    const OVERWRITE: Leave = Leave { overwrite: true, disputed: false };
+    const OVERWRITE: Leave = Leave { overwrite: true, fill: false, disputed: false };
 
     impl Past for Origin {
         fn origin(&self, _: PartitionId, _: Version) -> Origin {
             *self
+        }
+
+        fn is_the_same_bucket(&self) -> bool {
+            false
         }
     }
 
@@ -244,8 +297,9 @@ mod tests {
         let held = Holdings { keeps_versions, versions: versions.collect(), ..Holdings::default() };
         let exported = Exported { lines, absent: Vec::new() };
         Some(
-            steps(&exported, &held, &Origin::Apart, leave)
+            make(&exported, &held, &Origin::Apart, leave)
                 .ok()?
+                .steps
                 .iter()
                 .map(|it| &*it.order)
                 .collect(),
@@ -267,6 +321,11 @@ mod tests {
             ("ab", "a-", true, None, Some("b")),
             ("abc", "", true, Some("abc"), Some("abc")),
             ("abc", "A", true, Some("bc"), Some("bc")),
+            // A marker would hide the cluster's object.
+            ("a-", "A", true, None, Some("-")),
+            ("ab-", "A", true, None, Some("b-")),
+            ("a-b", "A", true, None, Some("-b")),
+            ("a-", "", true, Some("a-"), Some("a-")),
             // A client may have written these since.
             ("ab", "Ba", true, None, Some("b")),
             ("a-", "-a", true, None, Some("-")),

@@ -92,7 +92,7 @@ async fn hits_under_archive() {
                 }
                 if flash.state.lock().index.place(flash.hash(&key, offset)).is_none() {
                     let blocks = Block::split(zeros.slice(..len as usize)).collect();
-                    flash.offer(&key, &stat, &key, &Window { offset, blocks });
+                    flash.offer(&key, offset, &stat, &key, &Window { offset, blocks });
                     missed += len;
                 }
             }

@@ -129,7 +129,10 @@ impl Flash {
         let place = self.state.lock().index.place(hash)?;
         let read = self.drive.read_in_time(self.layout.span(place)).await?;
         match read.map(|bytes| self.layout.decode_record(&bytes)) {
-            Ok(Some((name, metadata, window))) if name == Name::new(key, stat, self.process) => {
+            Ok(Some((name, metadata, window)))
+                if name == Name::new(key, stat, self.process)
+                    && self.belongs_at(&window, offset) =>
+            {
                 return Some((metadata, window));
             }
             Ok(None) if place.position >= self.state.lock().index.oldest => {
@@ -139,6 +142,13 @@ impl Flash {
         }
         self.state.lock().index.remove_at(hash, place);
         None
+    }
+
+    /// Whether `window` has no block beyond the window at `offset`. 0.2.0 filed some one too early, where
+    /// they would keep the right ones out.
+    fn belongs_at(&self, window: &Window, offset: u64) -> bool {
+        let last_bytes = window.blocks.last().map_or(0, |it| it.bytes().len() as u64);
+        (window.end() - last_bytes) / self.window_bytes <= offset / self.window_bytes
     }
 
     /// Counts a get of the window at `offset`, whoever serves it.
@@ -157,13 +167,16 @@ impl Flash {
     }
 
     /// Queues `window` of the value `stat`, if it is worth the room and is not here already.
-    pub fn offer(&self, key: &Key, stat: &Stat, metadata: &Bytes, window: &Window) {
+    ///
+    /// It is filed under the `offset` that it was read for. After a part that ends within a block, its
+    /// first block starts in the window before.
+    pub fn offer(&self, key: &Key, offset: u64, stat: &Stat, metadata: &Bytes, window: &Window) {
         let least_bytes = metadata.len() as u64 + length(&window.blocks);
-        if stat.is_damaged() || !self.would_keep(key, window.offset, least_bytes) {
+        if stat.is_damaged() || !self.would_keep(key, offset, least_bytes) {
             return;
         }
         let bytes = self.layout.encode_record(Name::new(key, stat, self.process), metadata, window);
-        let (hash, len) = (self.hash(key, window.offset), bytes.len() as u64);
+        let (hash, len) = (self.hash(key, offset), bytes.len() as u64);
         let mut state = self.state.lock();
         if len <= self.layout.longest_record_bytes()
             && state.index.expect(hash, len)

@@ -85,6 +85,7 @@ impl Rig {
         for it in objects {
             self.flash.offer(
                 &it.key(),
+                0,
                 &it.1,
                 &it.key(),
                 &Window { offset: 0, blocks: it.blocks() },

@@ -70,6 +70,10 @@ impl Proposer<'_> {
                 Progress::Due => {}
                 Progress::Done | Progress::Damaged => claim.write = None,
                 // Under another id, so that its proposer does not take this for success.
+                Progress::Expired if self.may_carry_what_was_given_up(&claim)? => {
+                    tracing::debug!(path = "expired-gift-freed");
+                    (id, claim) = (coordinator.node.env.runtime.random(), Claim::NOTHING);
+                }
                 Progress::Expired => {
                     let void =
                         self.void(claim.write.as_ref().map(|it| it.id).unwrap_or_default()).await?;
@@ -107,6 +111,21 @@ impl Proposer<'_> {
         let Some(ending) = claim.ends else { return Ok(None) };
         let upload = key::upload_for(self.key, ending.upload);
         Ok(self.coordinator.stat(&upload, true).await?.map(|record| (upload, record)))
+    }
+
+    /// Whether `claim` may be a hand-over's, of an object that an operator has given up: its write sorts
+    /// before an accepted doubt, and was proposed after that. It must not be made [void](Self::void).
+    /// The disk that has the last copy would take that tombstone for a client's delete.
+    ///
+    /// Once it has expired it sorts below the floor, so every later write outranks it as it is.
+    fn may_carry_what_was_given_up(&self, claim: &Claim) -> Result<bool, Error> {
+        let Claim { write: Some(Write { version, object: Some(_), .. }), ends: None, .. } = claim
+        else {
+            return Ok(false);
+        };
+        let (route, map) = (self.coordinator.node.route(self.key)?, self.coordinator.node.map());
+        let is_older = |epoch| map.precedes_accepted_doubt(route.partition, Epoch(epoch));
+        Ok(is_older(version.epoch) && !is_older(version.born_in()))
     }
 
     /// A claim below a forgotten floor may have been finished, and its value deleted. A witness to that

@@ -84,16 +84,8 @@ impl QuorumRead<'_> {
     }
 
     pub(super) fn keep_newer(&mut self, opened: Opened) {
-        let spare = match &self.opened {
-            Some((kept, ..)) if kept.version >= opened.0.version => Some(opened),
-            _ => self.opened.replace(opened),
-        };
-        self.discard(spare);
-    }
-
-    pub(super) fn discard(&self, opened: Option<Opened>) {
-        if let Some((_, seat, Contents { lease: Some(lease), .. })) = opened {
-            self.calls.node.release(&self.calls.route, seat, lease);
+        if self.opened.as_ref().is_none_or(|(kept, ..)| kept.version < opened.0.version) {
+            self.opened = Some(opened);
         }
     }
 

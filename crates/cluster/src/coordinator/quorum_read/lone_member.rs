@@ -13,6 +13,9 @@ use crate::message::Refusal;
 use crate::policy::selection::Terms;
 use crate::route::Seat;
 
+/// How often in one `quorum_timeout` a read tries to have its lone answer confirmed.
+const TRIES_ALONE: u32 = 5;
+
 impl QuorumRead<'_> {
     /// A member that has answered and may do so alone, if a quorum is not to be expected.
     pub(super) fn lone_seat(&self, is_overdue: bool) -> Option<Seat> {
@@ -25,8 +28,12 @@ impl QuorumRead<'_> {
             return None;
         }
         let map = self.calls.node.peek_map();
-        let mut seats = (0..REPLICAS).filter(|_| alone::is_allowed(&map, self.key));
-        seats.find(|&seat| tally.has_answered(seat) && self.was_asked_under(&map, seat))
+        let seats = (0..REPLICAS).filter(|_| alone::is_allowed(&map, self.key));
+        let mut seats = seats.filter(|&seat| may_vote(seat) && self.was_asked_under(&map, seat));
+        // One that has only just taken its seat has had no time to settle what it copied.
+        let has_stayed = |seat: Seat| !route.disks[seat].is_on_probation();
+        let has_any_stayed = seats.clone().any(has_stayed);
+        seats.find(|&seat| tally.has_answered(seat) && has_stayed(seat) == has_any_stayed)
     }
 
     /// Whether `map` lets `seat` answer alone, and says the same of it as the route's map did. The end
@@ -46,7 +53,7 @@ impl QuorumRead<'_> {
         let (id, disk) = (route.partition, route.disks[seat].disk);
         let is_fit = self.was_asked_under(&map, seat);
         let entry = holding.map(|it| (self.calls.register_of(key, it.version).clone(), it.version));
-        let confirmed = async {
+        let confirm = || async {
             if !is_fit || coordinator.are_committed(&map, disk, entry.as_slice()).await? == [false]
             {
                 return Err(Refusal::Unreachable);
@@ -54,16 +61,25 @@ impl QuorumRead<'_> {
             coordinator.confirm_alone(&map, &LoneMembers::from([(id, disk)])).await
         };
         let (node, deadline) = (&coordinator.node, self.deadline);
-        let confirmed = pin!(async {
-            let confirmed = node.env.runtime.within(deadline - node.now(), confirmed).await;
-            confirmed.unwrap_or(Err(Refusal::Unreachable))
-        });
-        match select(confirmed, Box::pin(self.insist_on_quorum())).await {
-            Either::Left((Err(Refusal::Unreachable), quorum)) => return quorum.await,
-            Either::Left((confirmed, _)) => confirmed?,
-            Either::Right((Err(Refusal::Unreachable), confirmed)) => confirmed.await?,
-            Either::Right((outcome, _)) => return outcome,
+        let (runtime, mut quorum) = (&node.env.runtime, Box::pin(self.insist_on_quorum()));
+        loop {
+            let confirmed = pin!(async {
+                let confirmed = runtime.within(deadline - node.now(), confirm()).await;
+                confirmed.unwrap_or(Err(Refusal::Unreachable))
+            });
+            match select(confirmed, &mut quorum).await {
+                Either::Left((Err(Refusal::Unreachable), _)) => {}
+                Either::Left((confirmed, _)) => break confirmed?,
+                Either::Right((Err(Refusal::Unreachable), confirmed)) => break confirmed.await?,
+                Either::Right((outcome, _)) => return outcome,
+            }
+            // The version may settle while the others stay silent.
+            let pause = node.config.quorum_timeout / TRIES_ALONE;
+            if let Some(outcome) = runtime.within(pause, &mut quorum).await {
+                return outcome;
+            }
         }
+        drop(quorum);
         self.fetch_alone(seat, holding).await
     }
 

@@ -15,7 +15,6 @@ impl QuorumRead<'_> {
         let outcome = self.run().await;
         let Calls { route, tops, .. } = &self.calls;
         let Some(tops) = tops.as_ref().filter(|it| it.are_in_order()) else {
-            outcome.into_iter().for_each(|it| self.coordinator.discard(it));
             return Ok(Finding::of(self.key.clone(), route.clone(), None));
         };
         let finding = outcome?;

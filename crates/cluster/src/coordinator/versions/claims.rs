@@ -52,14 +52,13 @@ impl Coordinator {
     ) -> Result<(VersionId, Version), Error> {
         let (name, route) = (key::null_of(&current.key), &current.route);
         let mut base = current.position();
-        // A write that has failed under the last mode may turn up yet, and must stay beneath this one.
+        // A write that no member has may turn up yet, and must stay beneath this one.
         if route.versioning.has_versions() && self.obeys(Rule::StepFromModeChange) {
             // Its search for such writes may have been before they began, and they may yet be read.
-            if ballot.epoch < route.mode_changes.last.0 {
+            if ballot.epoch < route.unseen_before.0 {
                 return Err(Error::Unavailable);
             }
-            base = base
-                .max(Some(Position { epoch: route.mode_changes.last.0, ..Position::default() }));
+            base = base.max(Some(Position { epoch: route.unseen_before.0, ..Position::default() }));
         }
         let base = base.unwrap_or_default();
         if route.versioning != Versioning::Enabled {
@@ -76,8 +75,9 @@ impl Coordinator {
         let nonce = if self.obeys(Rule::Nonce) { self.node.env.runtime.random() as u32 } else { 0 };
         let position =
             Position { step: base.step.checked_add(1).ok_or(Error::Damaged)?, nonce, ..base };
+        let level = self.node.peek_map().active_level();
         // The position orders it. Its version is of this epoch, so that no floor has passed that.
-        Ok((key::id_of_write(&name, route.versioning, position)?, ballot))
+        Ok((key::id_of_write(&name, route.versioning, position, level)?, ballot))
     }
 
     /// What the version of a name holds that `is_wanted`, of those with ids.

@@ -43,7 +43,6 @@ impl Coordinator {
             if matches!(&again, Ok(Some(it)) if it.is_still(&finding.key, stat.version)) {
                 return Ok(finding);
             }
-            self.discard(finding);
             again?;
         }
         Err(Error::Unavailable)
@@ -57,7 +56,6 @@ impl Coordinator {
             if is_current == Ok(true) {
                 return Ok(Some(top));
             }
-            self.discard(top);
             is_current?;
         }
         Box::pin(self.look_beneath_top(null, goal)).await
@@ -97,7 +95,6 @@ impl Coordinator {
         {
             return Ok(Some(finding));
         }
-        self.discard(finding);
         Ok(None)
     }
 }

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt};
 
 use super::walk::{Next, Walk, one_name};
 use crate::coordinator::claim::{Claim, Expiry, Proposer, Write};
-use crate::coordinator::quorum_read::Finding;
+use crate::coordinator::quorum_read::{Finding, Goal};
 use crate::counters::Event;
 use crate::message::{EntryFor, Op, Reply};
 use crate::node::calendar::TrustedTime;
@@ -35,7 +35,7 @@ pub(crate) struct Proposal {
 pub(crate) enum Due {
     /// The current object, which is deleted as if by a client that gives no id.
     Current(ObjectInfo),
-    Versions(OldVersions),
+    Versions(Box<OldVersions>),
 }
 
 /// Versions that are to be deleted for good.
@@ -50,6 +50,10 @@ pub(crate) struct OldVersions {
     pub newer_versions: u32,
     /// Whether `beneath` is a marker that goes too, if no other version is left.
     pub with_marker: bool,
+    /// The version right beneath them, if it is to keep the age that it counts from the last of them.
+    pub heir: Option<ObjectInfo>,
+    /// If their days began before `beneath` came: the heir of which the disk has noted since when.
+    pub noted_for: Option<ObjectInfo>,
 }
 
 impl Proposal {
@@ -63,13 +67,18 @@ impl Proposal {
 }
 
 impl Coordinator {
-    /// Expires as much of `proposal` as is still so, and says how many versions that was.
-    pub(crate) async fn expire(self: &Arc<Self>, proposal: &Proposal) -> Result<usize, Error> {
+    /// Expires as much of `proposal` as is still so, and says how many versions that was. `noted_ms` is
+    /// since when they are [known](OldVersions::noted_for) to have been noncurrent.
+    pub(crate) async fn expire(
+        self: &Arc<Self>,
+        proposal: &Proposal,
+        noted_ms: Option<u64>,
+    ) -> Result<usize, Error> {
         let Proposal { null, rules, now, due } = proposal;
         let (event, outcome) = match due {
             Due::Current(it) => (Event::ExpiredObject, self.expire_current(null, *rules, it).await),
             Due::Versions(it) => {
-                (Event::ExpiredVersion, self.expire_old(null, *rules, *now, it).await)
+                (Event::ExpiredVersion, self.expire_old(null, *rules, *now, it, noted_ms).await)
             }
         };
         match outcome {
@@ -104,6 +113,7 @@ impl Coordinator {
         rules: LifecycleRevision,
         now: TrustedTime,
         old: &OldVersions,
+        noted_ms: Option<u64>,
     ) -> Result<usize, Error> {
         // This only saves a claim on each day for which a name's versions are overdue and locked.
         let is_locked = |it: &ObjectInfo| it.lock().binds_unless(|end_ms| now.has_reached(end_ms));
@@ -115,7 +125,8 @@ impl Coordinator {
         let mut proposer = Proposer::prepare_to_remove(self, null, &ids).await?;
         let above = proposer.read(old.beneath.version_id).await?;
         let is_covered = !self.obeys(Rule::OnlyNoncurrentExpire)
-            || (above.is_intact(&old.beneath) && self.is_long_covered(&above, old, now).await?);
+            || (above.is_intact(&old.beneath)
+                && self.is_long_covered(&above, old, noted_ms, now).await?);
         if !is_covered || !self.has_enough_newer(null, old).await? {
             return Ok(0);
         }
@@ -172,26 +183,64 @@ impl Coordinator {
     /// may be a failed put that has long been on one disk.
     async fn is_long_covered(
         &self,
-        Finding { key, route, .. }: &Finding,
+        above: &Finding,
         old: &OldVersions,
+        noted_ms: Option<u64>,
         now: TrustedTime,
     ) -> Result<bool, Error> {
+        let is_long_ago = |since_ms| now.has_reached(now.day().midnight_after(since_ms, old.days));
+        if old.noted_for.is_some() {
+            return Ok(noted_ms.is_some_and(is_long_ago));
+        }
         let can_ask = self.node.peek_map().active_level() >= Level::THIRD;
         if old.versions.is_empty() || !can_ask || !self.obeys(Rule::NoncurrentSinceShown) {
             return Ok(true);
         }
-        let op = Op::HeldSince { key: key.clone(), date_ms: old.beneath.attributes.modified_ms };
+        Ok(self.held_since_ms(above, &old.beneath, is_long_ago).await?.is_some())
+    }
+
+    /// Since when all that lies beneath `going` has been noncurrent, for as long as `staying` exists. That
+    /// is `noted_ms`, if the same was noted of `going`. `None` unless both are there at once.
+    pub(crate) async fn covered_since_ms(
+        self: &Arc<Self>,
+        null: &Key,
+        [staying, going]: [&ObjectInfo; 2],
+        noted_ms: Option<u64>,
+    ) -> Result<Option<u64>, Error> {
+        let [above, below] = [staying, going].map(|it| key::register(null, it.version_id));
+        // In this order, so that there is no moment between the two at which neither exists.
+        let above = self.read_quorum(&above, Goal::Stat).await?;
+        let below = self.read_quorum(&below, Goal::Stat).await?;
+        if !above.is_intact(staying) || !below.is_intact(going) || below.route.doubt.is_some() {
+            return Ok(None);
+        }
+        match noted_ms {
+            Some(_) => Ok(noted_ms),
+            None => self.held_since_ms(&below, going, |_| true).await,
+        }
+    }
+
+    /// A time since which a quorum has had `version`, unless there is none that `is_early_enough`.
+    async fn held_since_ms(
+        &self,
+        Finding { key, route, .. }: &Finding,
+        version: &ObjectInfo,
+        is_early_enough: impl Fn(u64) -> bool,
+    ) -> Result<Option<u64>, Error> {
+        let op = Op::HeldSince { key: key.clone(), date_ms: version.attributes.modified_ms };
         let ask = |seat| self.node.ask_once(route, seat, op.clone()).map(move |it| (seat, it));
         let mut calls: FuturesUnordered<_> = route.seats().map(ask).collect();
-        let (mut seats, mut otherwise) = (Vec::new(), Err(Error::Unavailable));
+        let (mut seats, mut latest_ms, mut otherwise) = (Vec::new(), 0, Err(Error::Unavailable));
         while let Some((seat, response)) = calls.next().await {
             let Ok(Reply::Clock(since_ms)) = response else { continue };
-            match now.has_reached(now.day().midnight_after(since_ms, old.days)) {
-                true => seats.push(seat),
-                false => otherwise = Ok(false),
+            if is_early_enough(since_ms) {
+                seats.push(seat);
+                latest_ms = latest_ms.max(since_ms);
+            } else {
+                otherwise = Ok(None);
             }
             if route.is_write_quorum(|seat| seats.contains(&seat)) {
-                return Ok(true);
+                return Ok(Some(latest_ms));
             }
         }
         otherwise

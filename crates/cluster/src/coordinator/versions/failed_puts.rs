@@ -14,7 +14,8 @@ use std::sync::Arc;
 use cairn_map::{DiskId, Rule};
 use cairn_store::{Key, Stat};
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
 use super::walk::LEAST_BATCH;
 use crate::coordinator::failed_writes::{Sought, Surfaced};
@@ -27,6 +28,9 @@ use crate::{Coordinator, Error, VersionId, key};
 
 const SEARCHES_AT_ONCE: usize = 16;
 
+/// The disks whose pages a comparison is waiting for.
+type Awaited = Mutex<Vec<DiskId>>;
+
 impl Coordinator {
     /// [Surfaces](Self::surface) the `sought` writes of every version of a name, for a claim that may be
     /// about to remove some. To be called under that claim's ballot.
@@ -36,9 +40,41 @@ impl Coordinator {
         sought: Sought,
         removed: &[VersionId],
     ) -> Result<Surfaced, Error> {
+        let (awaited, unheeded) = (Awaited::default(), Awaited::default());
+        let survey =
+            |passed_over, awaited| self.survey(null, sought, removed, passed_over, awaited);
+        // A member may answer at first and then hang, and any quorum will do.
+        let hedge = || async {
+            let [disk] = <[DiskId; 1]>::try_from(&awaited.lock()[..]).ok()?;
+            (sought == Sought::Puts).then(|| survey(Some(disk), &unheeded))?.await.ok().map(Ok)
+        };
+        let mut surfaced = self.node.hedged(survey(None, &awaited), hedge).await?;
+        self.surface_versions(null, sought, std::mem::take(&mut surfaced.other_versions)).await?;
+        Ok(surfaced)
+    }
+
+    /// Surfaces the failed puts of a name that its voters know of. That needs no ballot, and is no
+    /// substitute for [`surface_name`](Self::surface_name), which then finds that much done.
+    pub(in crate::coordinator) async fn surface_known_puts(
+        self: &Arc<Self>,
+        null: &Key,
+    ) -> Result<(), Error> {
+        let known = self.surface(null, Sought::Puts).await?.other_versions;
+        self.surface_versions(null, Sought::Puts, known).await
+    }
+
+    /// Surfaces the null version, and finds out which others need it.
+    async fn survey(
+        self: &Arc<Self>,
+        null: &Key,
+        sought: Sought,
+        removed: &[VersionId],
+        passed_over: Option<DiskId>,
+        awaited: &Awaited,
+    ) -> Result<Surfaced, Error> {
         let mut retries = Retries::new(&self.node, self.node.config.quorum_timeout);
-        let mut surfaced = loop {
-            let mut surfaced = self.surface(null, sought).await?;
+        loop {
+            let mut surfaced = self.surface_without(passed_over, null, sought).await?;
             let Surfaced { route, heard, other_versions, damaged } = &mut surfaced;
             if !route.versioning.has_versions() {
                 return Ok(surfaced);
@@ -56,18 +92,23 @@ impl Coordinator {
                     false => ControlFlow::Continue(()),
                 }
             };
-            if self.compare(route, heard.clone(), key::versions_of(null), compare).await == *heard {
-                break surfaced;
+            let range = key::versions_of(null);
+            if self.compare(route, heard.clone(), range, awaited, compare).await == *heard {
+                return Ok(surfaced);
             }
             retries.recover(Refusal::Unreachable).await?;
-        };
+        }
+    }
+
+    async fn surface_versions(
+        self: &Arc<Self>,
+        null: &Key,
+        sought: Sought,
+        ids: BTreeSet<VersionId>,
+    ) -> Result<(), Error> {
         let search =
             |id| async move { self.surface(&key::register(null, id), sought).await.map(drop) };
-        futures::stream::iter(std::mem::take(&mut surfaced.other_versions))
-            .map(Ok)
-            .try_for_each_concurrent(SEARCHES_AT_ONCE, search)
-            .await?;
-        Ok(surfaced)
+        futures::stream::iter(ids).map(Ok).try_for_each_concurrent(SEARCHES_AT_ONCE, search).await
     }
 
     /// Whether a claim on another version of its name has come after `ours`, a write of `register` that
@@ -102,7 +143,7 @@ impl Coordinator {
         let is_asked = |&seat: &Seat| route.disks[seat].votes || !has_voters;
         let mut seats = Vec::from_iter(route.seats().filter(is_asked));
         for range in [null.clone()..key::successor(&null), key::versions_of(&null)] {
-            seats = self.compare(&route, seats, range, &mut look).await;
+            seats = self.compare(&route, seats, range, &Awaited::default(), &mut look).await;
         }
         let heard = Vec::from_iter(seats.iter().map(|&seat| route.disks[seat].disk));
         let is_sure = is_found
@@ -119,13 +160,18 @@ impl Coordinator {
         route: &Route,
         mut seats: Vec<Seat>,
         mut range: std::ops::Range<Key>,
+        awaited: &Awaited,
         mut visit: impl FnMut(VersionId, &Tally) -> ControlFlow<()>,
     ) -> Vec<Seat> {
         let mut limit = LEAST_BATCH;
         while !range.is_empty() {
             let scan =
                 Op::Scan(Scan { range: range.clone(), limit, folding: None, versions: None });
-            let ask = |&seat: &Seat| self.node.ask_once(route, seat, scan.clone());
+            *awaited.lock() = seats.iter().map(|&seat| route.disks[seat].disk).collect();
+            let ask = |&seat: &Seat| {
+                let answer = self.node.ask_once(route, seat, scan.clone());
+                answer.inspect(move |_| awaited.lock().retain(|&it| it != route.disks[seat].disk))
+            };
             let responses = join_all(seats.iter().map(ask)).await;
             let (mut tallies, mut ends) = (BTreeMap::<_, Tally>::new(), BTreeSet::new());
             for (seat, response) in std::mem::take(&mut seats).into_iter().zip(responses) {

@@ -23,6 +23,9 @@ use crate::{
     Protection, Retention, VersionId, key,
 };
 
+const NO_START: &str = "the clocks have gone back, so until they return, or for a day, a write that needs a \
+     default retention is refused; if they are right, send a retention with it";
+
 impl Coordinator {
     /// Fails unless the bucket's versions can be locked. Once they can, that never changes.
     pub async fn require_bucket_lock(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Error> {
@@ -37,33 +40,24 @@ impl Coordinator {
     ///
     /// It comes after the write has found its place. This node's map then has the epoch of that, and
     /// so every change of the default that was acknowledged before the write began.
-    ///
-    /// It fails if the date is contested. The other clocks may have gone wrong or been put right, and a
-    /// retention must end neither early nor years late, as nobody may be able to shorten it.
     pub(in crate::coordinator) fn retain_by_default(
         &self,
         key: &Key,
         id: VersionId,
-        Dated { attributes: dated, is_contested }: Dated,
+        Dated { attributes, made_ms }: Dated,
     ) -> Result<Attributes, Error> {
         let default =
             || self.node.peek_map().bucket(key::bucket_of(key)?)?.settings.lock?.default_retention;
         let Some(default) = (id != VersionId::Null).then(default).flatten() else {
-            return Ok(dated);
+            return Ok(attributes);
         };
-        let mut lock = ObjectLock::from(&dated);
-        if is_contested && lock.retention.is_none() {
-            if self.may_complain() {
-                tracing::warn!(
-                    path = "retention-contested",
-                    "most clocks have gone back and this node's has not, so it refuses writes that \
-                     need a default retention; put the wrong clocks right"
-                );
-            }
-            return Err(Error::Unavailable);
+        let mut lock = ObjectLock::from(&attributes);
+        if lock.retention.is_none() {
+            // It must end neither early nor years late, as nobody may be able to shorten it.
+            let made_ms = made_ms.ok_or_else(|| self.node.refuse_date(NO_START))?;
+            lock.retention = Some(Retention::by_default(default, made_ms));
         }
-        lock.retention.get_or_insert_with(|| Retention::by_default(default, dated.modified_ms));
-        Ok(Attributes { extension: lock.into(), ..dated })
+        Ok(ObjectExtension::change(attributes, |it| it.lock = lock))
     }
 
     /// Writes a version again with another lock, and gives what it wrote. All else of it stays.

@@ -6,12 +6,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use cairn_map::{DiskId, Map, Member, PartitionId, PartitionSet, Presence, REPLICAS};
-use cairn_store::Key;
+use cairn_store::{Key, Stat};
 
+use crate::ObjectInfo;
+use crate::key::{self, KeyCursor, VersionCursor};
 use crate::maintenance::Maintenance;
 use crate::message::Refusal;
 use crate::policy::tuning::INDEX_PAGE_COST;
-use crate::{ObjectInfo, key};
 
 const PAGE_ENTRIES: usize = 512;
 
@@ -22,15 +23,10 @@ pub(super) type Named = (Key, ObjectInfo);
 pub(super) struct Cursor {
     map: Arc<Map>,
     partitions: Arc<PartitionSet>,
-    /// The null versions, and those with ids.
-    sides: [Side; 2],
-}
-
-#[derive(Default)]
-struct Side {
-    ready: VecDeque<Named>,
-    /// What is yet to be read, in order.
-    rest: VecDeque<Range<Key>>,
+    nulls: KeyCursor,
+    with_ids: VersionCursor,
+    /// The ranges that come after theirs.
+    names: VecDeque<Range<Key>>,
 }
 
 impl Cursor {
@@ -38,40 +34,48 @@ impl Cursor {
     pub fn new(map: Arc<Map>, disk: DiskId, names: VecDeque<Range<Key>>) -> Self {
         let held = map.disk(disk).into_iter().flat_map(|it| it.partitions.iter());
         let partitions = Arc::new(held.filter(|&id| proposer_of(&map, id) == Some(disk)).collect());
-        let with_ids = names.iter().map(key::versions_in).collect();
-        Self {
-            map,
-            partitions,
-            sides: [names, with_ids].map(|rest| Side { rest, ..Side::default() }),
-        }
+        let (nulls, with_ids) = Default::default();
+        Self { map, partitions, nulls, with_ids, names }
+    }
+
+    /// Frees its pages, which are read again when they are needed.
+    pub fn unread(&mut self) {
+        self.nulls.unread();
+        self.with_ids.unread();
     }
 
     pub async fn next(&mut self, disk: &Maintenance) -> Result<Option<Named>, Refusal> {
-        for Side { ready, rest } in &mut self.sides {
-            while ready.is_empty()
-                && let Some(Range { start, end }) = rest.pop_front()
-            {
-                let (map, ours, last) = (self.map.clone(), self.partitions.clone(), end.clone());
-                let is_wanted = move |key: &[u8]| {
-                    *key < *last && key::partition(&map, key).is_some_and(|id| ours.contains(id))
-                };
+        let Self { map, partitions, nulls, with_ids, names } = self;
+        let read = |Range { start, end }: Range<Key>| {
+            let (map, ours) = (map.clone(), partitions.clone());
+            let is_wanted = move |key: &[u8]| {
+                *key < *end && key::partition(&map, key).is_some_and(|id| ours.contains(id))
+            };
+            async move {
                 disk.node.env.runtime.sleep(INDEX_PAGE_COST).await;
-                let page = disk.replica.store.browse(None, start, PAGE_ENTRIES, is_wanted).await?;
-                ready.extend(page.entries.into_iter().filter_map(|(register, stat)| {
-                    let version_id = key::version_id(&register);
-                    Some((
-                        key::null_of(&register),
-                        ObjectInfo { version_id, ..ObjectInfo::of(&stat)? },
-                    ))
-                }));
-                if let Some(next) = page.next.filter(|it| *it < end) {
-                    rest.push_front(next..end);
-                }
+                let mut page =
+                    disk.replica.store.browse(None, start, PAGE_ENTRIES, is_wanted).await?;
+                page.entries.retain(|(_, stat)| ObjectInfo::of(stat).is_some());
+                Ok::<_, Refusal>((page.entries, page.next))
             }
-        }
-        let place = |(null, it): &Named| (null.clone(), Reverse(it.position()));
-        let sides = self.sides.iter_mut().filter(|it| !it.ready.is_empty());
-        Ok(sides.min_by_key(|it| it.ready.front().map(place)).and_then(|it| it.ready.pop_front()))
+        };
+        let place = |(it, stat): &(Key, Stat)| (key::null_of(it), Reverse(key::position(it, stat)));
+        let entry = loop {
+            nulls.fill(&read).await?;
+            with_ids.fill(&read).await?;
+            match (nulls.front(), with_ids.front()) {
+                (Some(null), Some(other)) if place(other) < place(null) => break with_ids.pop(),
+                (Some(_), _) => break nulls.pop(),
+                (None, Some(_)) => break with_ids.pop(),
+                (None, None) => {}
+            }
+            let Some(next) = names.pop_front() else { break None };
+            (*nulls, *with_ids) = (KeyCursor::new(next.clone()), VersionCursor::new(next));
+        };
+        Ok(entry.and_then(|(register, stat)| {
+            let version_id = key::version_id(&register);
+            Some((key::null_of(&register), ObjectInfo { version_id, ..ObjectInfo::of(&stat)? }))
+        }))
     }
 }
 

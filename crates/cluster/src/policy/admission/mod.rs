@@ -7,17 +7,20 @@
 
 mod detector;
 mod hard_disk;
+mod promises;
 mod queue;
 
 use std::time::Duration;
 
 use self::detector::Phase;
 pub(crate) use self::hard_disk::{DiskLoad, Queued, Work};
+pub(crate) use self::promises::Promise;
+use self::promises::Promises;
 use self::queue::RequestQueue;
 pub(crate) use self::queue::Slot;
 use super::tuning::{
-    LONG_BODY_SHARE, MAX_REFUSAL_HOLD, MIN_REFUSAL_THREADS, REFUSALS_PER_THREAD,
-    SERVED_PER_REFUSAL, TICK,
+    LONG_BODY_SHARE, MAX_EXTRA_TIMEOUTS, MAX_REFUSAL_HOLD, MIN_REFUSAL_THREADS,
+    REFUSALS_PER_THREAD, SERVED_PER_REFUSAL, TICK,
 };
 use super::{Budget, RateLimiter};
 use crate::counters::{Counters, Event};
@@ -27,6 +30,7 @@ use crate::{Config, Instant, Runtime};
 pub(crate) struct AdmissionControl {
     pub reads: RequestQueue,
     pub commits: RequestQueue,
+    promises: Promises,
     refusals: RateLimiter,
 }
 
@@ -35,13 +39,24 @@ impl AdmissionControl {
         Self {
             reads: RequestQueue::new(Phase::Read, config),
             commits: RequestQueue::new(Phase::Commit, config),
+            promises: Promises::new(config),
             refusals: RateLimiter::with_max_debt(TICK + MAX_REFUSAL_HOLD),
         }
     }
 
     /// Whether to begin a request. Trouble with writing alone never keeps reads out.
     pub fn admits(&self, writes: bool, now: impl Fn() -> Instant) -> bool {
-        self.reads.has_room(&now) && (!writes || self.commits.has_room(&now))
+        self.reads.has_room(&now) && (!writes || self.has_room_to_write(now()))
+    }
+
+    fn has_room_to_write(&self, now: Instant) -> bool {
+        !self.commits.has_limit(now)
+            || self.commits.has_room_beside(self.promises.promised(now), || now)
+    }
+
+    /// Keeps a place among the commits for a put of `bytes`, until the result is dropped.
+    pub fn promise(&self, bytes: u64, now: Instant) -> Promise {
+        self.promises.promise(self.commits.weight_of(bytes), now)
     }
 
     /// Whether a request that was not admitted can be after all. It waits for the end of a stall,
@@ -95,9 +110,12 @@ impl AdmissionControl {
     }
 
     /// How long a commit of `bytes` may take. One that is given up in a queue is written all the
-    /// same, and then again when its client retries. So in a long queue it is waited for longer.
-    pub fn commit_timeout(&self, config: &Config, bytes: u64) -> Duration {
-        config.copy_timeout(bytes) + config.quorum_timeout * u32::from(self.commits.is_long())
+    /// same, and then again when its client retries. So in a long queue it is waited for longer,
+    /// and longer still if others have just succeeded after a long wait.
+    pub fn commit_timeout(&self, config: &Config, bytes: u64, now: Instant) -> Duration {
+        let (least, most) = (config.quorum_timeout, config.quorum_timeout * MAX_EXTRA_TIMEOUTS);
+        let extra = (self.commits.longest_wait(now) * 2).clamp(least, most);
+        config.copy_timeout(bytes) + extra * u32::from(self.commits.is_long())
     }
 }
 

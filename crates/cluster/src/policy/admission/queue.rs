@@ -26,7 +26,9 @@ pub(crate) struct RequestQueue {
     /// That long after a request last *succeeded* in spite of a long wait or an overload. Commits that
     /// hang for some partitions do not renew it, and so cannot keep the writers of others out.
     slow_until_us: AtomicU64,
-    /// The same as of the last refusal. Until then the queue sheds whenever it is full.
+    /// The longest wait of such a request, since the last time without any.
+    longest_wait_us: AtomicU64,
+    /// `slow_until_us` as of the last refusal. Until then the queue sheds whenever it is full.
     limited_until_us: AtomicU64,
     /// After so long without an answer, a request that finds no room is kept waiting for one.
     pause: Duration,
@@ -79,13 +81,16 @@ impl RequestQueue {
 
     /// The same for a request that moves `bytes`, and so may count as several.
     pub fn join_with(&self, bytes: u64, now: Instant) -> Slot<'_> {
-        let weight =
-            1 + REQUESTS_PER_WINDOW * bytes.min(self.window_bytes) / self.window_bytes.max(1);
+        let weight = self.weight_of(bytes);
         self.length.fetch_add(weight, Relaxed);
         Slot { queue: self, joined: now, weight }
     }
 
-    /// The same for one whose size is not known yet. It is taken to be like the last few.
+    pub(super) fn weight_of(&self, bytes: u64) -> u64 {
+        1 + REQUESTS_PER_WINDOW * bytes.min(self.window_bytes) / self.window_bytes.max(1)
+    }
+
+    /// Joins with a request whose size is not known yet. It is taken to be like the last few.
     pub fn join_unmeasured(&self, now: Instant) -> Slot<'_> {
         self.join_with(self.expected_bytes.load(Relaxed), now)
     }
@@ -101,12 +106,24 @@ impl RequestQueue {
     }
 
     pub fn has_room(&self, now: impl Fn() -> Instant) -> bool {
-        let has_room = self.length() < self.limit() || !self.is_shedding(now());
+        self.has_room_beside(0, now)
+    }
+
+    /// The same, if so many places have been `promised` to requests that are on their way.
+    pub(super) fn has_room_beside(&self, promised: u64, now: impl Fn() -> Instant) -> bool {
+        let has_room =
+            self.length() + promised < self.limit() || !self.sheds_beside(promised, now());
         if !has_room {
             self.refused.fetch_add(1, Relaxed);
             self.limited_until_us.store(self.slow_until_us.load(Relaxed), Relaxed);
         }
         has_room
+    }
+
+    /// How long requests have lately waited and yet succeeded, if they have been slow.
+    pub(super) fn longest_wait(&self, now: Instant) -> Duration {
+        let is_recent = micros(now) < self.slow_until_us.load(Relaxed);
+        Duration::from_micros(if is_recent { self.longest_wait_us.load(Relaxed) } else { 0 })
     }
 
     pub(super) fn has_stalled(&self, now: Instant) -> bool {
@@ -136,8 +153,17 @@ impl RequestQueue {
     }
 
     pub fn is_shedding(&self, now: Instant) -> bool {
+        self.sheds_beside(0, now)
+    }
+
+    fn sheds_beside(&self, promised: u64, now: Instant) -> bool {
         micros(now) < self.shedding_until_us.load(Relaxed)
-            || (micros(now) < self.limited_until_us.load(Relaxed) && self.length() >= self.limit())
+            || (self.has_limit(now) && self.length() + promised >= self.limit())
+    }
+
+    /// Whether it would shed if it were full.
+    pub(super) fn has_limit(&self, now: Instant) -> bool {
+        micros(now) < self.shedding_until_us.load(Relaxed).max(self.limited_until_us.load(Relaxed))
     }
 
     /// Whether clients are queueing, so that other work should make way.
@@ -182,6 +208,8 @@ impl Slot<'_> {
     /// The phase has succeeded. One that fails says nothing about how fast the rest are.
     pub fn served(self, now: Instant) {
         if self.count(now) || self.has_waited_long(now) {
+            let longest = self.queue.longest_wait(now).max(now - self.joined);
+            self.queue.longest_wait_us.store(longest.as_micros() as u64, Relaxed);
             self.queue.slow_until_us.store(micros(now + self.queue.longest_silence), Relaxed);
         }
     }

@@ -352,3 +352,37 @@ fn refusals_are_held_only_when_they_would_take_much_of_the_processors_and_never_
     assert_eq!(longest_hold(8000, 50_000), None);
     assert_eq!(longest_hold(40_000, 20_000), Some(MAX_REFUSAL_HOLD));
 }
+
+/// What share of their time members spend on reads that succeed, late in a flood of 2,000 a second.
+/// They answer one every `cost_ms`, in order, even if it has timed out after five seconds.
+fn useful_share_in_a_flood(cost_ms: u64) -> f64 {
+    let (queue, mut waiting) = (admission().reads, VecDeque::<(u64, Slot)>::new());
+    let (mut abandoned, mut served) = (0, 0);
+    for ms in 1..40_000 {
+        let now = Instant(Duration::from_millis(ms));
+        for _ in 0..2 {
+            abandoned += u32::from(waiting.pop_front_if(|(due, _)| *due <= ms).is_some());
+            waiting.extend(queue.has_room(|| now).then(|| (ms + 5000, queue.join(now))));
+        }
+        if ms % cost_ms != 0 {
+            continue;
+        } else if abandoned > 0 {
+            abandoned -= 1;
+        } else if let Some((_, slot)) = waiting.pop_front() {
+            slot.served(now);
+            served += u64::from(ms >= 20_000);
+        }
+    }
+    (served * cost_ms) as f64 / 20_000.0
+}
+
+#[test]
+fn a_flood_of_four_times_capacity_wastes_little() {
+    assert!(useful_share_in_a_flood(2) > 0.9);
+}
+
+#[test]
+#[should_panic(expected = "under half is served")]
+fn known_issue_a_starved_node_lets_in_a_flood_of_reads_that_all_time_out() {
+    assert!(useful_share_in_a_flood(10) > 0.5, "under half is served");
+}

@@ -1,46 +1,13 @@
 //! One disk's share of a listing of versions: its two ranges of the index, merged by name.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 
-use cairn_store::{Error, Handle, Key, Stat};
+use cairn_store::{Error, Handle, Key};
 
 use super::FOLDED_BATCH;
+use crate::ObjectInfo;
+use crate::key::{self, KeyCursor, VersionCursor};
 use crate::message::{Page, Scan, Skip, VersionScan};
-use crate::{ObjectInfo, VersionId, key};
-
-/// Goes through one range of the index.
-struct Cursor<'a> {
-    store: &'a Handle,
-    batch: usize,
-    ready: VecDeque<(Key, Stat)>,
-    rest: Range<Key>,
-}
-
-impl<'a> Cursor<'a> {
-    fn new(store: &'a Handle, rest: Range<Key>, limit: usize) -> Self {
-        Self { store, batch: limit.min(FOLDED_BATCH), ready: VecDeque::new(), rest }
-    }
-
-    async fn peek(&mut self) -> Result<Option<&Key>, Error> {
-        while self.ready.is_empty() && !self.rest.is_empty() {
-            let Range { start, end } = self.rest.clone();
-            let page = self.store.scan(start, Some(end.clone()), self.batch).await?;
-            (self.ready, self.rest.start) = (page.entries.into(), page.next.unwrap_or(end));
-        }
-        Ok(self.ready.front().map(|(key, _)| key))
-    }
-
-    async fn next_below(&mut self, end: &Key) -> Result<Option<(Key, Stat)>, Error> {
-        self.peek().await?;
-        Ok(self.ready.pop_front_if(|(key, _)| *key < *end))
-    }
-
-    fn skip_to(&mut self, start: Key) {
-        while self.ready.pop_front_if(|(key, _)| *key < start).is_some() {}
-        self.rest.start = start.max(self.rest.start.clone());
-    }
-}
 
 /// Up to `limit` entries of `scan`.
 pub(super) async fn page(
@@ -49,25 +16,25 @@ pub(super) async fn page(
     VersionScan { after, only_current }: VersionScan,
     limit: usize,
 ) -> Result<Page, Error> {
-    let mut nulls = Cursor::new(store, scan.range.clone(), limit);
-    let mut others = Cursor::new(store, key::versions_in(&scan.range), limit);
-    if let Some(id) = after {
+    let read = |Range { start, end }: Range<Key>| async move {
+        let page = store.scan(start, Some(end), limit.min(FOLDED_BATCH)).await;
+        page.map(|it| (it.entries, it.next))
+    };
+    let mut nulls = KeyCursor::new(scan.range.clone());
+    let mut others = VersionCursor::beneath(scan.range.clone(), after.unwrap_or_default());
+    if after.is_some() {
         nulls.skip_to(key::successor(&scan.range.start));
-        if id != VersionId::Null {
-            others.skip_to(key::successor(&key::register(&scan.range.start, id)));
-        }
     }
     let mut page = Page::default();
     'names: loop {
-        let next = [nulls.peek().await?.cloned(), others.peek().await?.map(key::null_of)];
-        let Some(null) = next.into_iter().flatten().min() else { break };
+        nulls.fill(&read).await?;
+        others.fill(&read).await?;
+        let next = [nulls.front(), others.front()].into_iter().flatten();
+        let Some(null) = next.map(|(it, _)| key::null_of(it)).min() else { break };
         let prefix = scan.folding.as_ref().and_then(|it| it.prefix(&null));
-        let end = key::versions_of(&null).end;
         let mut current = None;
-        let mut entry = nulls.next_below(&key::successor(&null)).await?;
-        if entry.is_none() {
-            entry = others.ready.pop_front();
-        }
+        let has_null = nulls.front().is_some_and(|(it, _)| *it == null);
+        let mut entry = if has_null { nulls.pop() } else { others.pop() };
         while let Some((register, stat)) = entry {
             page.entries.push((register.clone(), stat));
             if page.entries.len() == limit {
@@ -76,11 +43,13 @@ pub(super) async fn page(
             }
             let position = key::position(&register, &stat);
             current = current.max(ObjectInfo::of(&stat).map(|it| (position, it.is_marker())));
-            entry = others.next_below(&end).await?;
+            others.fill(&read).await?;
+            let has_more = others.front().is_some_and(|(it, _)| key::null_of(it) == null);
+            entry = has_more.then(|| others.pop()).flatten();
             let has_current =
                 key::is_version(&register) && current.is_some_and(|(at, _)| at >= position);
             if has_current && entry.is_some() && (only_current || prefix.is_some()) {
-                others.skip_to(end);
+                others.skip_to(key::successor(&null));
                 page.skips.push((register, Skip::Versions));
                 break;
             }
@@ -88,7 +57,7 @@ pub(super) async fn page(
         // One name that shows is enough to suggest that a common prefix exists.
         let shows = current.is_some_and(|(_, is_marker)| !(is_marker && only_current));
         if let Some(beyond) = prefix.filter(|_| shows).map(key::beyond) {
-            others.skip_to(key::versions_in(&(null.clone()..beyond.clone())).end);
+            others.skip_to(beyond.clone());
             nulls.skip_to(beyond);
             page.skips.push((null, Skip::Names));
         }

@@ -11,14 +11,17 @@
 //! Nothing of a round's progress is stored. One that is cut short starts again, and the digests
 //! pass over what it had done.
 
+mod absentees;
 mod compare;
 mod digests;
 mod gc;
 mod hand_over;
+mod last_writes;
 mod listing;
 mod partial_writes;
 mod pull;
 mod recent;
+mod removed;
 mod round;
 mod seal;
 mod search;

@@ -12,15 +12,15 @@ use parking_lot::Mutex;
 
 use super::digests::Table;
 use crate::counters::Event;
-use crate::entry::counts;
+use crate::entry::{counts, holds};
 use crate::jobs::{Blocker, Job};
-use crate::key;
 use crate::message::{Answer, Question, Refusal};
 use crate::policy::{Direction, Share};
 use crate::replica::Unreadable;
 use crate::turns::Turns;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
+use crate::{key, pieces};
 
 /// How many objects a round copies at once, from all its sources together. Those of up to half a
 /// window are short.
@@ -41,6 +41,8 @@ pub(super) struct PullGroup {
     pub ahead_of: Mutex<BTreeSet<DiskId>>,
     /// The partitions in which a partial write was passed over.
     pub passed_over: Mutex<BTreeSet<PartitionId>>,
+    /// The partitions in which the disk still lacks more than tombstones of keys that it has no entry for.
+    pub outdated: Mutex<BTreeSet<PartitionId>>,
     /// The sources that have failed a copy and then a probe. Nothing more is copied from them.
     stopped: Mutex<BTreeSet<DiskId>>,
     short_each: usize,
@@ -54,6 +56,7 @@ impl PullGroup {
             turns: Turns::default(),
             ahead_of: Mutex::default(),
             passed_over: Mutex::default(),
+            outdated: Mutex::default(),
             stopped: Mutex::default(),
             short_each: each(SHORT_AT_ONCE),
             long_each: each(LONG_AT_ONCE),
@@ -181,13 +184,19 @@ impl Pull<'_> {
         {
             return;
         }
-        if let Err(refusal) = self.copy(partition, key, stat).await
+        if let Err(refusal) = self.copy_or_replace(partition, key, stat).await
             && self.lacks(key, stat).await != Some(false)
         {
             tracing::debug!("cannot copy {key:?} from {}: {refusal:?}", self.source);
             self.job.fail(format_args!("cannot copy {key:?} from {}: {refusal}", self.source));
             let is_unanswered = refusal == Refusal::Unreachable;
             shortfalls.lock().insert(partition, refusal);
+            let changes_nothing = refusal == Refusal::Full
+                && stat.object.is_none()
+                && self.disk.replica.store.stat(key.clone()).await == Ok(None);
+            if !changes_nothing {
+                self.group.outdated.lock().insert(partition);
+            }
             // Or each further partition would. But the fault may lie with this key alone.
             if is_unanswered && !self.has_stopped() && !self.source_serves().await {
                 self.group.stopped.lock().insert(self.source);
@@ -205,6 +214,37 @@ impl Pull<'_> {
         matches!(answer.await, Some(Answer::Serving(disks, _)) if disks.contains(&self.source))
     }
 
+    /// A long object that fits only in the place of the one before is given that.
+    async fn copy_or_replace(
+        &self,
+        partition: PartitionId,
+        key: &Key,
+        stat: &Stat,
+    ) -> Result<(), Refusal> {
+        let (replica, outcome) = (&self.disk.replica, self.copy(partition, key, stat).await);
+        // Anything shorter fits once the copies beside it have ended, or the disk is simply too full.
+        let is_long = stat.size_bytes() > replica.headroom_bytes(&self.host.node.config) / 4;
+        if outcome != Err(Refusal::Full) || !is_long || self.is_joining(partition) {
+            return outcome;
+        }
+        let own = self.held(key).await.filter(|own| !pieces::is_same_value(key, *stat, *own));
+        let freed_bytes = own.map_or(0, |own| own.size_bytes());
+        if freed_bytes == 0 {
+            return outcome;
+        }
+        drop(self.claim_room(stat.size_bytes().saturating_sub(freed_bytes), false)?);
+        Box::pin(replica.give_way(key, *stat)).await?;
+        let outcome = Box::pin(self.copy(partition, key, stat)).await;
+        if !holds(self.held(key).await, stat.version) {
+            replica.report_damage(key.clone());
+        }
+        outcome
+    }
+
+    fn is_joining(&self, partition: PartitionId) -> bool {
+        self.map.partition(partition).is_some_and(|it| it.is_joined_by(self.disk.id()))
+    }
+
     async fn copy(&self, partition: PartitionId, key: &Key, stat: &Stat) -> Result<(), Refusal> {
         if self.has_stopped() {
             return Err(Refusal::Unreachable);
@@ -214,7 +254,7 @@ impl Pull<'_> {
             && self.held(key).await.is_some_and(|own| replica.shares_bytes(key, *stat, own));
         // A link writes only metadata, for which a window is ample.
         let size_bytes = if is_linked { node.config.window_bytes } else { stat.size_bytes() };
-        let joining = self.map.partition(partition).is_some_and(|it| it.is_joined_by(replica.disk));
+        let joining = self.is_joining(partition);
         if joining && size_bytes > 0 && replica.store.seeks() {
             // What cannot fit is refused at once, so that the move soon goes to another disk.
             drop(self.claim_room(size_bytes, joining)?);
@@ -250,7 +290,7 @@ impl Pull<'_> {
         let (replica, store) = (&self.disk.replica, &self.disk.replica.store);
         let claim = self.disk.arriving.take(size_bytes.min(store.capacity_bytes()));
         let kept_bytes = match joining {
-            true => store.capacity_bytes() / RESERVE_SHARE,
+            true => store.capacity_bytes() / RESERVE_SHARE + replica.marker_bytes(),
             false => replica.headroom_bytes(&self.host.node.config) / 2,
         };
         let fits = self.disk.arriving.used() + kept_bytes <= store.free_bytes();

@@ -42,6 +42,15 @@ struct Assignment {
     sources: SmallVec<[DiskId; REPLICAS]>,
 }
 
+/// What a round's pulls have left undone.
+struct Pulled {
+    /// The sources that could not give all that they have of a partition.
+    failures: BTreeMap<(PartitionId, DiskId), Refusal>,
+    /// These two are those of [`PullGroup`].
+    passed_over: BTreeSet<PartitionId>,
+    outdated: BTreeSet<PartitionId>,
+}
+
 struct Rounds<'a> {
     host: &'a Host,
     disk: &'a ServingDisk,
@@ -180,7 +189,7 @@ impl Rounds<'_> {
             .ok()?;
         host.guard.vow(map.landmark(map.epoch())).await.ok()?;
 
-        let (failures, passed_over) = self.pull(map, &table, &assignments).await;
+        let Pulled { failures, passed_over, outdated } = self.pull(map, &table, &assignments).await;
         let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));
         self.disk.lacks_room.lock()[self.lane as usize] = no_room;
         if no_room {
@@ -191,7 +200,7 @@ impl Rounds<'_> {
         if failures.values().any(|why| matches!(why, Refusal::Unreachable)) {
             self.probe(map).await?;
         }
-        self.regain_votes(map, &assignments, &failures).await;
+        self.regain_votes(map, &assignments, &failures, &outdated).await;
         for Assignment { partition, sources } in &mut assignments {
             sources.retain(|source| !failures.contains_key(&(*partition, *source)));
         }
@@ -228,18 +237,19 @@ impl Rounds<'_> {
     /// Gets the disk's vote back where both peers were heard, and only a lack of room keeps it behind.
     ///
     /// An old disk must catch up before it votes. Where machines may be restored, one that has crashed
-    /// cannot be told from an old one, so it waits.
+    /// cannot be told from an old one, so it waits while it is `outdated` about any key.
     async fn regain_votes(
         &self,
         map: &Map,
         assignments: &[Assignment],
         failures: &BTreeMap<(PartitionId, DiskId), Refusal>,
+        outdated: &BTreeSet<PartitionId>,
     ) {
         let (disk, began) = (self.disk.id(), map.epoch());
         let is_due = |&&Assignment { partition, ref sources }: &&Assignment| {
             let mut refusals =
                 sources.iter().filter_map(|&it| failures.get(&(partition, it))).peekable();
-            map.is_never_restored()
+            (map.is_never_restored() || !outdated.contains(&partition))
                 && refusals.peek().is_some()
                 && refusals.all(|why| matches!(why, Refusal::Full | Refusal::TooLarge))
                 && sources.len() == REPLICAS - 1
@@ -296,15 +306,9 @@ impl Rounds<'_> {
         self.host.with_unfinished_completions(self.disk, map, &due, may_wait).await.unwrap_or(due)
     }
 
-    /// Copies from every source, and says which could not give all that they have of a partition,
-    /// and where a partial write was passed over.
+    /// Copies from every source.
     /// A partition's sources work side by side, so each gives as much of it as it has time for.
-    async fn pull(
-        &self,
-        map: &Map,
-        table: &Table,
-        assignments: &[Assignment],
-    ) -> (BTreeMap<(PartitionId, DiskId), Refusal>, BTreeSet<PartitionId>) {
+    async fn pull(&self, map: &Map, table: &Table, assignments: &[Assignment]) -> Pulled {
         let mut by_source = BTreeMap::<_, Vec<_>>::new();
         for assignment in assignments {
             assignment
@@ -334,7 +338,9 @@ impl Rounds<'_> {
         }
         let ahead_of = std::mem::take(&mut *group.ahead_of.lock());
         self.host.offer_partial_writes(self.disk, map, ahead_of).await;
-        (failures, std::mem::take(&mut *group.passed_over.lock()))
+        let [passed_over, outdated] =
+            [&group.passed_over, &group.outdated].map(|it| std::mem::take(&mut *it.lock()));
+        Pulled { failures, passed_over, outdated }
     }
 
     /// The partitions of this lane that a round with the `present` disks would do some good.

@@ -1,8 +1,9 @@
 //! How a disk learns that its entries are committed, so that it may later answer for them alone.
 //!
 //! It asks its peers whether they have its [unsettled](super::unsettled) entries, and judges their
-//! answers as a get would. That copies nothing, changes no map and writes to no disk. What it has
-//! learned is saved in the node's folder, with digests of the contents that it is true of.
+//! answers as a get would. That copies nothing and writes to no disk, and changes the map only to mark
+//! [absentees](super::absentees). What it has learned is saved in the node's folder, with digests of
+//! the contents that it is true of.
 
 use std::collections::BTreeMap;
 
@@ -12,6 +13,7 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 
 use super::PAGE_ENTRIES;
+use super::absentees::Absentees;
 use super::digests::Table;
 use super::unsettled::Entries;
 use crate::Archive;
@@ -22,7 +24,7 @@ use crate::policy::Backoff;
 use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
-const PEERS_AT_ONCE: usize = 16;
+pub(super) const PEERS_AT_ONCE: usize = 16;
 /// A peer that is short of time answers for so many entries.
 const LOOKUPS_AT_LEAST: usize = 8;
 /// Digests also differ while a write is on its way. The index is read for the keys of those slices
@@ -61,6 +63,7 @@ impl Host {
         let mut saved = self.recall_settled(disk).await.unwrap_or_default();
         let (mut backoff, mut comparisons) = (Backoff::new(shortest, longest), 0);
         let (mut news_at, mut retry_at, mut save_at) = Default::default();
+        let (mut absentees, mut were_away) = (Absentees::default(), 0);
         loop {
             self.sleep(shortest).await;
             let Ok(table) = self.table(disk).await else { continue };
@@ -80,16 +83,34 @@ impl Host {
                     comparisons = 0;
                     self.settle_key_by_key(disk, &table, differing).await;
                 }
+                let asked = peers + self.settle_last_writes(disk, &table).await;
                 // So a disk makes about four calls in a reporting period, however many peers it has.
-                let pause = (self.upkeep.report_every * peers / 4).clamp(shortest, longest);
+                let pause = (self.upkeep.report_every * asked / 4).clamp(shortest, longest);
                 if is_news {
                     backoff = Backoff::new(pause, longest);
                 }
-                (news_at, retry_at) = (now + pause, now + backoff.next_delay());
+                (news_at, retry_at) = (now + pause, now + backoff.next_delay().max(pause));
+            }
+            // A disk that has just been left alone may crash next, with nobody left to ask.
+            let away = map.disks().filter(|it| it.presence != Presence::Up).count();
+            let has_one_gone = std::mem::replace(&mut were_away, away) < away;
+            if has_one_gone {
+                // The nodes soon forget what they have acknowledged.
+                retry_at = now;
+            }
+            if has_one_gone || now >= save_at {
+                saved = self.save_settled(disk, &saved).await.unwrap_or(saved);
             }
             if now >= save_at {
                 save_at = now + longest;
-                saved = self.save_settled(disk, &saved).await.unwrap_or(saved);
+                let unsettled = table.unsettled(|it| it.open_partitions());
+                let marks = absentees.look(&self.node.map(), disk.id(), &unsettled);
+                if !marks.is_empty() {
+                    tracing::debug!(path = "absentees-marked", "{marks:?}");
+                    let made = self.follower().propose_each(marks);
+                    self.node.env.runtime.within(self.upkeep.peer_timeout, made).await;
+                    retry_at = now;
+                }
             }
         }
     }
@@ -113,6 +134,13 @@ impl Host {
         };
         let mut inquiries: Inquiries = unsettled.iter().filter_map(inquiry).collect();
         disk.finish_writes().await.ok()?;
+        // As for a write, a restored registry must not undo a mark that this pass rests on.
+        let members = inquiries.values().map(|it| &it.members);
+        let excusing = members.filter(|it| it.disks.iter().any(|seat| seat.excused));
+        if let Some(basis) = excusing.map(|it| it.basis).max().filter(|&it| it > self.guard.vowed())
+        {
+            self.guard.vow(map.landmark(basis)).await.ok()?;
+        }
         let peers = self.ask_peers(disk, &map, &mut inquiries).await;
 
         let (latest, mut differing) = (self.node.map(), Selection::new());
@@ -349,21 +377,36 @@ impl ServingDisk {
 
 /// Whether an answer to a question under `asked`, given under `latest` or before, counts for `id`. A
 /// write of a later epoch is not covered by the marks of the earlier one.
+///
+/// If no seat was excused, each must have the write. The same disks would then say so again, as long as
+/// none can have lost anything. So a seal does not undo the pass of a slow disk.
 fn still_counts(asked: &Map, latest: &Map, id: PartitionId) -> bool {
-    latest.is_in_same_epoch(asked, id) || !asked.obeys(Rule::SettlingInOneEpoch)
+    let would_be_the_same = |(then, now): (Members, Members)| {
+        let is_as_it_was = |it: &Member| {
+            latest.disk(it.disk).is_some_and(|it| !it.is_lost() && it.opened_at <= asked.epoch())
+        };
+        now.seated_at.max(latest.rebuilt_at()) <= asked.epoch()
+            && then.disks.iter().all(|it| !it.excused && is_as_it_was(it))
+    };
+    latest.is_in_same_epoch(asked, id)
+        || asked.members(id).zip(latest.members(id)).is_some_and(would_be_the_same)
+        || !asked.obeys(Rule::SettlingInOneEpoch)
 }
 
-fn is_worth_asking(map: &Map, id: PartitionId, member: &Member) -> bool {
+pub(super) fn is_worth_asking(map: &Map, id: PartitionId, member: &Member) -> bool {
     member.presence == Presence::Up && map.shows(id, member.disk)
 }
 
 /// Whether `disk` and enough of its peers can be expected to have the same digests.
 fn is_comparable(map: &Map, id: PartitionId, disk: DiskId) -> bool {
-    let Some((members, partition)) = map.members(id).zip(map.partition(id)) else { return false };
-    let is_level = |it: &Member| {
-        is_worth_asking(map, id, it)
-            && map.seated(it.disk).is_unmarked(id)
-            && !partition.is_joined_by(it.disk)
-    };
+    let Some(members) = map.members(id) else { return false };
+    let is_level = |it: &Member| is_level(map, id, it);
     members.get(disk).is_some_and(is_level) && map.may_settle(&members, is_level)
+}
+
+/// Whether `member` is up, and has every write of partition `id`.
+pub(super) fn is_level(map: &Map, id: PartitionId, member: &Member) -> bool {
+    is_worth_asking(map, id, member)
+        && map.seated(member.disk).is_unmarked(id)
+        && map.partition(id).is_some_and(|it| !it.is_joined_by(member.disk))
 }

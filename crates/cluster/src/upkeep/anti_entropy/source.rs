@@ -10,7 +10,10 @@ use crate::upkeep::Host;
 use crate::upkeep::disk::ServingDisk;
 
 impl Host {
-    pub(super) async fn table(&self, disk: &ServingDisk) -> Result<Arc<Table>, cairn_store::Error> {
+    pub(in crate::upkeep) async fn table(
+        &self,
+        disk: &ServingDisk,
+    ) -> Result<Arc<Table>, cairn_store::Error> {
         let damaged = |key| disk.replica.report_damage(key);
         disk.digests.table(&disk.replica.store, &self.node.map(), damaged).await
     }

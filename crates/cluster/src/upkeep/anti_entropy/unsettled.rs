@@ -49,6 +49,15 @@ impl Unsettled {
         &self.partitions
     }
 
+    /// Those in which anything is unsettled.
+    pub fn open_partitions(&self) -> Vec<PartitionId> {
+        self.partitions
+            .iter()
+            .filter(|(_, it)| **it != Entries::default())
+            .map(|it| *it.0)
+            .collect()
+    }
+
     pub fn has_news(&self) -> bool {
         self.added_bytes > 0
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use cairn_map::placement::{Obstacles, RELIEF_FILL_PERCENT, Reason, Step};
+use cairn_map::placement::{Obstacles, Reason, Step};
 use cairn_map::{DiskId, Map, PartitionId};
 
 use crate::Instant;
@@ -33,8 +33,7 @@ impl EarlyReliefs {
     pub fn inform(&self, obstacles: &mut Obstacles, now: Instant, report_every: Duration) {
         let lag = report_every * REPORT_LAG_PERIODS;
         let changed = self.holdings.iter().filter(|(_, (_, since))| now - *since < lag);
-        let seems_full = |disk: &_| obstacles.fill_percent.get(disk) > Some(&RELIEF_FILL_PERCENT);
-        obstacles.outdated = changed.map(|(&disk, _)| disk).filter(seems_full).collect();
+        obstacles.outdated = changed.map(|(&disk, _)| disk).collect();
         obstacles.early_reliefs = self.counts.clone();
     }
 

@@ -10,7 +10,6 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::Controller;
-use super::absences::Absences;
 use crate::Instant;
 use crate::message::Question;
 use crate::upkeep::Host;
@@ -25,7 +24,6 @@ const STRIKES: u32 = 3;
 /// What a node keeps from one term to the next.
 struct Candidate<'a> {
     host: &'a Host,
-    absences: Absences,
     /// When it last asked for the lease, if that was answered.
     answered_at: Option<Instant>,
 }
@@ -42,7 +40,7 @@ impl Candidate<'_> {
         let both = std::mem::replace(&mut self.answered_at, now).zip(now);
         // This process may have been paused.
         let elapsed = both.map_or(Duration::ZERO, |(last, now)| upkeep.lease.min(now - last));
-        self.absences.count(&node.map(), elapsed);
+        host.follower().count_absences(elapsed);
         host.follower().note_controller(host.id(), holder?);
         Some(holder == Some(host.id()))
     }
@@ -71,12 +69,11 @@ impl Host {
     /// Acts as the controller whenever this node holds the lease.
     pub(in crate::upkeep) async fn stand_for_controller(&self) {
         let lease = self.upkeep.lease;
-        let mut candidate =
-            Candidate { host: self, absences: Absences::default(), answered_at: None };
+        let mut candidate = Candidate { host: self, answered_at: None };
         loop {
             if candidate.campaign().await == Some(true) {
                 tracing::info!(path = "elected", "this node is now the controller");
-                let acting = self.control_until_cut_off(candidate.absences.clone());
+                let acting = self.control_until_cut_off();
                 let is_cut_off = matches!(
                     select(pin!(candidate.keep_renewing()), pin!(acting)).await,
                     Either::Right(_)
@@ -103,10 +100,10 @@ impl Host {
         env.runtime.within(self.upkeep.peer_timeout, env.registry.resign(self.id())).await;
     }
 
-    async fn control_until_cut_off(&self, absences: Absences) {
+    async fn control_until_cut_off(&self) {
         let (has_quota, peers) = (Notify::new(), Mutex::default());
         let acting = join(
-            Controller::new(self, absences).run(&has_quota, &peers),
+            Controller::new(self).run(&has_quota, &peers),
             join(self.keep_vouching(), self.keep_checking_quotas(&has_quota)),
         );
         select(pin!(acting), pin!(self.until_cut_off_from(&peers))).await;

@@ -10,7 +10,8 @@ use cairn_map::placement::Obstacles;
 use cairn_map::registry::Report;
 use cairn_map::{Change, Disk, DiskId, Epoch, Map, NodeId, Presence};
 
-use super::absences::{Absence, Absences};
+use crate::follower::Absences;
+use crate::message::Absence;
 use crate::{DiskReport, Instant, NodeReport, Upkeep};
 
 #[derive(Default)]
@@ -48,6 +49,19 @@ struct Heard {
 impl Liveness {
     pub fn new(earlier: Absences) -> Self {
         Self { earlier, ..Self::default() }
+    }
+
+    pub fn began_after_a_silence(&self) -> bool {
+        !self.earlier.is_empty()
+    }
+
+    /// This node may have been elected while its map was old.
+    pub fn forget_ended_absences(&mut self, present: &Absences) {
+        self.earlier.forget_ended(present);
+    }
+
+    pub fn hear_of_absences(&mut self, theirs: Vec<((DiskId, Epoch), Absence)>) {
+        self.earlier.merge(theirs, self.listened);
     }
 
     pub fn hear(&mut self, reports: Vec<Report>, now: Instant, upkeep: &Upkeep) {

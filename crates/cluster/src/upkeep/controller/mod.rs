@@ -3,7 +3,6 @@
 //! It keeps nothing that is not in the map, but for timers, so it may die at any step. And two at
 //! once would only waste work, as each change is checked against the map that it lands on.
 
-mod absences;
 mod early_reliefs;
 mod election;
 mod liveness;
@@ -14,21 +13,21 @@ use std::hash::{Hash, Hasher};
 
 use cairn_map::placement::{Obstacles, RELIEF_FILL_PERCENT, Reason};
 use cairn_map::{
-    Change, Disk, DiskId, Epoch, Map, NodeId, PartitionId, Presence, Shortfall, placement, registry,
+    Change, Disk, DiskId, Epoch, Level, Loss, Map, NodeId, PartitionId, Presence, Shortfall,
+    placement, registry,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use self::absences::Absences;
 use self::early_reliefs::EarlyReliefs;
 use self::liveness::Liveness;
 use super::Host;
 use super::operate::stored_bytes;
-use crate::Instant;
 use crate::jobs::{Blocker, Job};
 use crate::message::{Answer, Question};
 use crate::recovery::NO_MAJORITY;
+use crate::{Instant, Upkeep};
 
 /// How many partitions may be joining one disk for no more urgent reason than balance.
 const IDLE_JOINS: usize = 32;
@@ -44,11 +43,14 @@ const REST_AFTER_PLANNING: u32 = 8;
 const PARTITIONS_PER_LOG: u32 = 32 * 1024;
 /// A shortfall names no more than so many of the disks that are draining.
 const NAMED_DISKS: usize = 8;
+const CONSULTED_PEERS: usize = 7;
 
 struct Controller<'a> {
     host: &'a Host,
     job: Job,
     liveness: Liveness,
+    /// The peers that have been asked how long disks had been silent.
+    consulted: BTreeSet<NodeId>,
     /// What the last plan was made for, and until when it is good.
     planned: Option<(u64, Instant)>,
     /// How often each partition was to leave a full disk, and when it may be tried again. Its size is
@@ -71,11 +73,12 @@ struct Controller<'a> {
 }
 
 impl<'a> Controller<'a> {
-    fn new(host: &'a Host, absences: Absences) -> Self {
+    fn new(host: &'a Host) -> Self {
         Self {
             host,
             job: host.node.job("controller", None, "moves"),
-            liveness: Liveness::new(absences),
+            liveness: Liveness::new(host.follower().absences()),
+            consulted: BTreeSet::new(),
             planned: None,
             reliefs: BTreeMap::new(),
             least_used_bytes: BTreeMap::new(),
@@ -99,6 +102,7 @@ impl<'a> Controller<'a> {
                 let period = if placed { upkeep.report_every } else { upkeep.retry_after };
                 reports_due = node.now() + period;
                 if let Ok(reports) = node.env.registry.reports(None).await {
+                    self.liveness.forget_ended_absences(&node.follower.absences());
                     self.liveness.hear(reports, node.now(), upkeep);
                     *peers.lock() = self
                         .liveness
@@ -106,6 +110,7 @@ impl<'a> Controller<'a> {
                         .map(|it| it.0)
                         .filter(|&it| it != node.id)
                         .collect();
+                    self.consult_peers().await;
                     self.doomed = self.find_doomed(&node.map()).await;
                 }
                 if node.map().buckets().any(|it| it.settings.quota_bytes.is_some()) {
@@ -123,6 +128,24 @@ impl<'a> Controller<'a> {
             }
             self.host.sleep(upkeep.retry_after.max(self.host.debounce() / 2)).await;
             node.env.runtime.within(reports_due - node.now(), node.follower.after(epoch)).await;
+        }
+    }
+
+    /// This process may be younger than the silence of a disk.
+    async fn consult_peers(&mut self) {
+        let host = self.host;
+        if !self.liveness.began_after_a_silence() || host.node.map().active_level() < Level::THIRD {
+            return;
+        }
+        let peers = self.liveness.reporting(&host.upkeep).map(|it| it.0);
+        let peers = peers.filter(|it| *it != host.id() && !self.consulted.contains(it));
+        let peers = Vec::from_iter(peers.take(CONSULTED_PEERS - self.consulted.len()));
+        self.consulted.extend(&peers);
+        let asked = peers.into_iter().map(|peer| host.ask_briefly(peer, Question::Absences));
+        for answer in join_all(asked).await {
+            if let Some(Answer::Absences(theirs)) = answer {
+                self.liveness.hear_of_absences(theirs);
+            }
         }
     }
 
@@ -181,9 +204,29 @@ impl<'a> Controller<'a> {
         if started.count() < upkeep.first_nodes {
             return Vec::new();
         }
-        let placed = placement::first(map, upkeep.partitions_per_disk);
+        if let Some(why) = self.lack_of_founders(map) {
+            *self.host.shortfall.lock() = Some(why);
+            return Vec::new();
+        }
+        let placed = placement::first(&without_unopened_disks(map), upkeep.partitions_per_disk);
         *self.host.shortfall.lock() = placed.as_ref().err().map(ToString::to_string);
         placed.into_iter().collect()
+    }
+
+    /// Where `first_nodes` is no majority, two sets of nodes could each begin the cluster, one of them
+    /// after a restore of the registry. So it must be a majority of the head of the list.
+    fn lack_of_founders(&self, map: &Map) -> Option<String> {
+        let upkeep @ &Upkeep { first_nodes, .. } = &self.host.upkeep;
+        let head = Vec::from_iter(map.node_ids().take((2 * first_nodes).saturating_sub(1)));
+        let running = self.liveness.reporting(upkeep).filter(|(id, _)| head.contains(id));
+        let is_short = head.len() < map.nodes().count() && running.count() < first_nodes;
+        is_short.then(|| {
+            format!(
+                "a new cluster needs {first_nodes} of the first {} nodes that `cairn setup` was \
+                 given; start those",
+                head.len()
+            )
+        })
     }
 
     fn plan(&mut self, map: &Map) -> Vec<Change> {
@@ -285,7 +328,7 @@ fn explain(map: &Map, shortfall: &Shortfall) -> String {
 /// epochs change nothing that bears on it.
 fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
     let mut hasher = xxhash_rust::xxh3::Xxh3::new();
-    (&obstacles.severed, &obstacles.full, &obstacles.doomed, &obstacles.outdated).hash(&mut hasher);
+    (&obstacles.severed, &obstacles.full, &obstacles.doomed).hash(&mut hasher);
     obstacles.long_absent.hash(&mut hasher);
     for disk in map.disks() {
         (disk.id, std::mem::discriminant(&disk.presence), disk.draining).hash(&mut hasher);
@@ -295,7 +338,17 @@ fn shape(map: &Map, obstacles: &Obstacles) -> u64 {
             .fill_percent
             .get(&disk.id)
             .filter(|&&it| it > RELIEF_FILL_PERCENT)
+            .map(|it| (it, obstacles.outdated.contains(&disk.id)))
             .hash(&mut hasher);
     }
     hasher.finish()
+}
+
+/// The drive of such a disk may have failed to be formatted. It gets its share once it has opened.
+fn without_unopened_disks(map: &Map) -> Map {
+    let mut opened = map.clone();
+    for disk in map.disks().filter(|it| it.opened_at == Epoch(0)) {
+        opened.apply(&[Change::LoseDisk { disk: disk.id, loss: Loss::Blank }]).ok();
+    }
+    opened
 }

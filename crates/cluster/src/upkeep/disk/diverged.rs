@@ -12,18 +12,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_map::{
-    Branch, Change, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
-    Rule, Timeline,
+    Branch, Change, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet,
+    REPLICAS, Refusal, Rule, Timeline,
 };
 use cairn_store::{Error, Handle, Key, Stat};
+use futures::future::join_all;
 
 use super::open::{DiskOpener, OpenFailure, unratified};
 use crate::floors::whole_of;
 use crate::key::{self, Kind};
-use crate::message::{Answer, Question};
 use crate::recovery::{DiskVow, FloorNotes};
 use crate::upkeep::Host;
-use crate::upkeep::anti_entropy::{PAGE_ENTRIES, is_there, live_members};
+use crate::upkeep::anti_entropy::PAGE_ENTRIES;
 
 /// A disk that has diverged, and has put its partitions in doubt.
 pub(super) struct Divergence {
@@ -153,7 +153,8 @@ impl DiskOpener<'_> {
             || map.disk(label).is_some_and(|it| it.stopped.is_some());
         let was_told = map.has_diverged(disk);
         if is_of_this_history
-            || !(was_told || outranks_a_later_write(host, label, store, since, map).await?)
+            || !(was_told
+                || Box::pin(self.outranks_a_later_write(label, store, since, map)).await?)
         {
             return Ok(None);
         }
@@ -164,6 +165,31 @@ impl DiskOpener<'_> {
             may_be_replaced: was_told && self.member(label, map).is_none(),
             verdict: Verdict { rebuilt_at: map.rebuilt_at(), is_late: false },
         }))
+    }
+
+    /// [Compares](compare_with_members) the disk's writes until enough members have answered.
+    async fn outranks_a_later_write(
+        &self,
+        label: DiskId,
+        store: &Handle,
+        since: Epoch,
+        map: &Map,
+    ) -> Result<bool, OpenFailure> {
+        let _waiting = self.member(label, map).map(|it| self.host.begin_waiting(it, store));
+        loop {
+            let now = self.host.node.map();
+            if now.rebuilt_at() != map.rebuilt_at() {
+                return Err(OpenFailure::Passing("it must be read again".into()));
+            }
+            match compare_with_members(self.host, label, store, since, &now).await? {
+                Comparison::Outranks => return Ok(true),
+                Comparison::Fits => return Ok(false),
+                Comparison::Awaits(peers) => {
+                    let unknown = "whether its last writes would undo later ones";
+                    self.await_peers(&peers, &now, unknown).await?;
+                }
+            }
+        }
     }
 
     /// The disk, if `map` counts on the one that is here.
@@ -256,41 +282,52 @@ impl Host {
     }
 }
 
-/// Whether the disk with that `label` alone has a write from after `since` which beats a member's by its
-/// epoch, and loses by its counter. In one history, a write's counter is above that of every acknowledged
-/// write before it. Members that do not answer are not waited for, as they may be opening too.
-async fn outranks_a_later_write(
+/// What the members say to the writes of a disk that no note covers.
+enum Comparison {
+    /// It alone has a write which beats a member's by its epoch, and loses by its counter. In one history,
+    /// a write's counter is above that of every acknowledged write before it.
+    Outranks,
+    Fits,
+    /// A later write may be only on these, which have not answered, and on lost disks.
+    Awaits(BTreeSet<DiskId>),
+}
+
+/// Looks up at the members what the disk with that `label` has written after `since`.
+async fn compare_with_members(
     host: &Host,
     label: DiskId,
     store: &Handle,
     since: Epoch,
     map: &Map,
-) -> Result<bool, Error> {
-    let (mut next, mut unasked) = (Some(Key::new()), BTreeSet::from([label]));
+) -> Result<Comparison, Error> {
+    let (mut next, mut silent) = (Some(Key::new()), BTreeSet::new());
     while let Some(start) = next {
         let page = store.scan_readable(start, None, PAGE_ENTRIES).await?;
-        let mut by_member = BTreeMap::<_, Vec<_>>::new();
+        let (mut by_member, mut peers_of) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (key, Stat { version, .. }) in &page.entries {
             // A conditional write over nothing has reserved no counter.
             if let Some(id) = key::partition(map, key)
+                && let Some(partition) = map.partition(id)
                 && Kind::Object.is_kind_of(key)
                 && version.epoch > since.0
                 && version.counter > 0
             {
-                let members = live_members(map, id).into_iter().filter(|&it| is_there(map, id, it));
-                members.for_each(|it| by_member.entry(it).or_default().push((key, *version)));
+                let peers = Vec::from_iter(partition.seats.into_iter().filter(|&it| it != label));
+                for &peer in peers.iter().filter(|&&it| map.shows(id, it)) {
+                    by_member.entry(peer).or_default().push((key, *version));
+                }
+                peers_of.insert(id, peers);
             }
         }
-        by_member.retain(|it, _| !unasked.contains(it));
+        by_member.retain(|it, _| !silent.contains(it));
+        let ask = |(&disk, entries): (&DiskId, &Vec<(&Key, _)>)| {
+            host.look_up_at(map, disk, entries.iter().map(|it| it.0.clone()).collect())
+        };
+        let answers = join_all(by_member.iter().map(ask).collect::<Vec<_>>()).await;
         let (mut outranking, mut shared) = (BTreeSet::new(), BTreeSet::new());
-        for (disk, entries) in by_member {
-            let keys = entries.iter().map(|it| it.0.clone()).collect();
-            let answer = host.ask(map.seated(disk).node, Question::LookUp { disk, keys }).await;
-            let Some(Answer::Stats(stats)) = answer else {
-                unasked.insert(disk);
-                continue;
-            };
-            for ((key, ours), theirs) in entries.into_iter().zip(stats) {
+        for ((disk, entries), stats) in by_member.into_iter().zip(answers) {
+            silent.extend(stats.is_none().then_some(disk));
+            for ((key, ours), theirs) in entries.into_iter().zip(stats.unwrap_or_default()) {
                 match theirs.map(|it| it.version) {
                     Some(theirs) if theirs >= ours => _ = shared.insert(key),
                     Some(theirs) if theirs.counter > ours.counter => _ = outranking.insert(key),
@@ -299,11 +336,19 @@ async fn outranks_a_later_write(
             }
         }
         if !outranking.is_subset(&shared) {
-            return Ok(true);
+            return Ok(Comparison::Outranks);
+        }
+        for (id, peers) in peers_of {
+            let (shown, hidden): (Vec<_>, Vec<_>) =
+                peers.into_iter().partition(|&it| map.shows(id, it));
+            let awaited = BTreeSet::from_iter(shown.into_iter().filter(|it| silent.contains(it)));
+            if !awaited.is_empty() && awaited.len() + hidden.len() > REPLICAS / 2 {
+                return Ok(Comparison::Awaits(awaited));
+            }
         }
         next = page.next;
     }
-    Ok(false)
+    Ok(Comparison::Fits)
 }
 
 /// For each partition that `store` has anything of, the last epoch of its own `timeline` in which that

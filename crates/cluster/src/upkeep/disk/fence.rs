@@ -26,10 +26,20 @@ impl Fence {
     /// Shuts out every earlier store, and waits for what they have in flight. Gives `device` as the
     /// next store is to see it.
     pub async fn admit(&self, device: Arc<dyn Device>) -> Arc<dyn Device> {
-        self.0.send_modify(|state| state.generation += 1);
+        self.shut_out();
         let generation = self.0.borrow().generation;
         self.0.subscribe().wait_for(|state| state.in_flight == 0).await.ok();
         Arc::new(Fenced { device, fence: self.clone(), generation })
+    }
+
+    /// Refuses all further requests of the stores so far.
+    pub fn shut_out(&self) {
+        self.0.send_modify(|state| state.generation += 1);
+    }
+
+    /// Whether a write or a flush has yet to end.
+    pub fn has_writes_in_flight(&self) -> bool {
+        self.0.borrow().in_flight > 0
     }
 }
 

@@ -31,6 +31,7 @@ pub(in crate::upkeep) struct Watchdog {
     has_hung: Notify,
     is_displaced: AtomicBool,
     is_unreadable: AtomicBool,
+    has_refused_a_write: Arc<AtomicBool>,
     /// When the last read was submitted, by the device's clock.
     read_at: Mutex<Duration>,
     /// Held by whoever [looks afresh](Self::look_afresh).
@@ -48,7 +49,7 @@ struct Cohort {
 impl Watchdog {
     pub fn new(device: Arc<dyn Device>) -> Arc<Self> {
         let (recent, checked, is_hung, has_hung, is_displaced) = Default::default();
-        let (is_unreadable, read_at, looking) = Default::default();
+        let (is_unreadable, has_refused_a_write, read_at, looking) = Default::default();
         Arc::new(Self {
             device,
             recent,
@@ -57,6 +58,7 @@ impl Watchdog {
             has_hung,
             is_displaced,
             is_unreadable,
+            has_refused_a_write,
             read_at,
             looking,
         })
@@ -77,6 +79,11 @@ impl Watchdog {
         self.is_unreadable.load(SeqCst)
     }
 
+    /// Whether any write or flush has failed.
+    pub fn has_refused_a_write(&self) -> bool {
+        self.has_refused_a_write.load(SeqCst)
+    }
+
     /// Probes the drive, unless it was read within `max_age`. The store judges its own reads.
     pub async fn look_afresh(&self, max_age: Duration) {
         let _turn = self.looking.lock().await;
@@ -84,6 +91,13 @@ impl Watchdog {
         if age >= max_age && !self.is_hung() {
             self.probe().await;
         }
+    }
+
+    /// Whether it hangs, and yet answers a read.
+    pub async fn hangs_only_on_writes(&self, runtime: &dyn Runtime, upkeep: &Upkeep) -> bool {
+        self.is_hung()
+            && runtime.within(upkeep.peer_timeout, self.probe()).await.is_some()
+            && !self.is_unreadable()
     }
 
     /// Submits a read of the first sector at once. If that fails, it tries other places.
@@ -219,7 +233,11 @@ impl Device for Watchdog {
             recent.clone()
         };
         let sink = sink.clone();
+        let refused = (!is_read).then(|| self.has_refused_a_write.clone());
         let counting: Sink = Arc::new(move |completion| {
+            if let (Some(refused), Err(_)) = (&refused, &completion.result) {
+                refused.store(true, SeqCst);
+            }
             cohort.completed.fetch_add(1, SeqCst);
             cohort.progress.notify_one();
             sink(completion);

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::sync::Arc;
 
-use cairn_map::{Disk, DiskId, Epoch, Landmark, Map, REPLICAS, Rule};
+use cairn_map::{Disk, DiskId, Epoch, Landmark, Map};
 use futures::future::{select, try_join_all};
 
 use crate::upkeep::Host;
@@ -51,7 +51,7 @@ impl Host {
         let mut voters = self.voters.lock();
         if voters.epoch != map.epoch() {
             tracing::trace!(path = "voters-sought");
-            let disks = map.disks_of(self.id()).filter(|disk| votes(map, disk));
+            let disks = map.disks_of(self.id()).filter(|disk| map.votes_somewhere(disk));
             *voters = Voters { epoch: map.epoch(), disks: disks.map(|it| it.id).collect() };
         }
         let serves = |disk| self.replica(disk).is_some();
@@ -61,11 +61,4 @@ impl Host {
             || map.disks_of(self.id()).all(is_sound)
             || map.is_emptied_by_loss(self.id())
     }
-}
-
-fn votes(map: &Map, disk: &Disk) -> bool {
-    let may_vote = |&id: &_| !disk.unsynced.contains(id) || !map.obeys(Rule::UnsyncedDoNotVote);
-    let members = disk.partitions.iter().filter(may_vote).filter_map(|id| map.members(id));
-    let mut seated = members.flat_map(|it| it.disks.into_iter().take(REPLICAS));
-    seated.any(|member| member.disk == disk.id && member.votes)
 }

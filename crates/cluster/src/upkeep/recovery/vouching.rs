@@ -14,11 +14,11 @@
 //! In a cluster that is [never restored](Map::is_never_restored), an operator has vouched beforehand. Most
 //! nodes are then enough, and no disk is marked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::SeqCst;
 
 use cairn_map::registry::{Error, Run, RunId};
-use cairn_map::{Change, Disk, Epoch, Map, Node, NodeId, Refusal, Rule, VoterRole};
+use cairn_map::{Change, Disk, DiskId, Epoch, Map, Node, NodeId, Refusal, Rule, VoterRole};
 use futures::future::join_all;
 
 use crate::jobs::Blocker;
@@ -184,8 +184,8 @@ impl Host {
         let kept_running = |node| kept_running(trusts, node, run);
         let waited = |disk: &&Disk| !kept_running(disk.node);
         let disks = map.disks().filter(|disk| has_opened(disk) && !disk.is_lost()).filter(waited);
-        let marks = disks.map(|it| Change::MarkUnvouched { disk: it.id, opened_at: it.opened_at });
-        let verdicts = self.follower().propose_each(marks.collect()).await?;
+        let marks = marks_after_restore_of(map, &disks.map(|it| it.id).collect());
+        let verdicts = self.follower().propose_each(marks).await?;
         if verdicts.iter().all(|it| matches!(it, Ok(()) | Err(Refusal::AlreadySo))) {
             if !map.node_ids().all(kept_running) {
                 self.leap().await?;
@@ -371,4 +371,22 @@ pub(in crate::upkeep) fn abridge(names: &[String]) -> String {
         Some((named, more @ [_, ..])) => format!("{} and {} more", named.join(", "), more.len()),
         _ => names.join(", "),
     }
+}
+
+/// What must be on record if `disks` may have been restored together with the registry.
+///
+/// Two of them may have gone back to when they had flushed a write, but had yet to hear that the third
+/// member was marked for missing it. That one may be behind then, though it kept running.
+fn marks_after_restore_of(map: &Map, disks: &BTreeSet<DiskId>) -> Vec<Change> {
+    let unvouched = disks
+        .iter()
+        .map(|&disk| Change::MarkUnvouched { disk, opened_at: map.seated(disk).opened_at });
+    let behind = map.partitions().filter_map(|(partition, it)| {
+        let mut others = it.seats.into_iter().filter(|seat| !disks.contains(seat));
+        let (Some(disk), None) = (others.next(), others.next()) else { return None };
+        // Peers that had lost their writes could not have marked it.
+        (!map.seated(disk).is_lost() && !map.have_peers_lost(partition, disk))
+            .then_some(Change::MarkBehind { disk, partition })
+    });
+    unvouched.chain(behind).collect()
 }

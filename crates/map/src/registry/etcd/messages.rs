@@ -180,6 +180,8 @@ pub struct Transaction {
 
 #[derive(Clone, PartialEq, Message)]
 pub struct TransactionReply {
+    #[prost(message, required, tag = "1")]
+    pub header: Header,
     #[prost(bool, tag = "2")]
     pub succeeded: bool,
 }

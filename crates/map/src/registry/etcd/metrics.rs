@@ -60,6 +60,14 @@ impl Process {
         self.member.contains(&format!("server_id=\"{member:x}\""))
     }
 
+    /// Whether it is surely none of `known`, and no clock has merely been stepped. It may be of a new
+    /// member, as a restore with another token or peer URL gives new ids.
+    pub fn is_none_of(&self, known: &[Self]) -> bool {
+        known.iter().filter(|it| it.member == self.member).all(|earlier| {
+            self.mark.zip(earlier.mark).is_some_and(|(new, old)| new != old) && !self.is(earlier)
+        })
+    }
+
     pub fn is(&self, other: &Self) -> bool {
         let has_its_mark = self.mark.is_some() && self.mark == other.mark;
         let allowed_ms = if has_its_mark { MAX_CLOCK_STEP_MS } else { 0 };
@@ -200,4 +208,24 @@ fn connector(tls: &EtcdTls) -> Result<TlsConnector, Box<dyn std::error::Error>> 
         None => config.with_no_client_auth(),
     };
     Ok(Arc::new(config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_is_new_if_its_member_has_restarted_or_has_a_new_id() {
+        let process = |member: &str, started_at_ms, mark| Process {
+            member: member.into(),
+            started_at_ms,
+            mark,
+        };
+        let known = [process("a", 0, Some(1)), process("b", 0, Some(2))];
+        assert!(process("a", 9000, Some(3)).is_none_of(&known));
+        assert!(process("c", 9000, Some(3)).is_none_of(&known));
+        // Its clock may have been stepped.
+        assert!(!process("a", 9000, Some(1)).is_none_of(&known));
+        assert!(!process("a", 9000, None).is_none_of(&known));
+    }
 }

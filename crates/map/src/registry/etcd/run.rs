@@ -15,6 +15,7 @@ use super::Etcd;
 use super::layout::{decode, encode};
 use super::messages::{Compare, KeyValue, Operation, Range};
 use super::metrics::{Failure, Look, Process};
+use super::raft_index::Term;
 use crate::registry::{Error, Registry, Run, RunId};
 
 pub(super) const HIDDEN: &str = "too few of etcd's members show their start times, so each node that \
@@ -38,11 +39,12 @@ struct Record {
     shows_restore: bool,
     /// What the [lead](super::raft_index) of the Raft index was at least, when it was last noted.
     raft_lead: Option<i64>,
+    term: Term,
 }
 
 /// What the members have said of themselves.
 struct Census {
-    /// How many etcd has, or were reached if that is more.
+    /// How many etcd has, or were reached and may be members of any etcd, if that is more.
     members: usize,
     listed: usize,
     reached: usize,
@@ -76,9 +78,9 @@ impl Census {
 }
 
 impl Record {
-    /// An earlier release wrote none of the last two fields. A zero is the default of each.
+    /// An earlier release wrote none of the last three fields. A zero is the default of each.
     fn decode(pair: &KeyValue) -> Result<Self, Error> {
-        decode(&KeyValue { value: [&pair.value[..], &[0, 0]].concat().into(), ..pair.clone() })
+        decode(&KeyValue { value: [&pair.value[..], &[0; 4]].concat().into(), ..pair.clone() })
     }
 
     fn run(&self) -> Run {
@@ -97,8 +99,17 @@ impl Record {
         census.seen.iter().filter(|it| self.has(it)).count() > census.members.max(self.members) / 2
     }
 
-    fn note(&mut self, Census { seen, members, .. }: &Census) {
+    fn have_all_restarted(&self, census: &Census) -> bool {
+        census.seen.iter().filter(|it| it.is_none_of(&self.processes)).count() == census.members
+    }
+
+    /// `term` was read before the census, so its leader had started by then.
+    fn note(&mut self, Census { seen, members, .. }: &Census, term: u64) {
         self.members = *members;
+        if term > self.term.number {
+            self.term = Term { number: term, has_every_process: false };
+        }
+        self.term.has_every_process |= seen.len() == *members;
         for process in seen {
             match self.processes.iter_mut().find(|it| it.member == process.member) {
                 Some(known) => *known = process.clone(),
@@ -120,7 +131,7 @@ impl Etcd {
     pub(super) async fn checked_run(&self) -> Result<Run, Error> {
         loop {
             // First, so that the processes are known to have lasted through this reading.
-            let (recorded, unchanged) = self.record().await?;
+            let (recorded, unchanged, term) = self.record().await?;
             let census = self.census(&recorded).await?;
             if let Some(why) = census.why_unknown(&recorded) {
                 return Err(Error::Unavailable(why));
@@ -133,7 +144,16 @@ impl Etcd {
             let mut record = if goes_on { recorded.clone() } else { self.successor(&recorded) };
             // Otherwise a restored member would be put on record under the run before.
             if can_tell || !goes_on {
-                record.note(&census);
+                record.note(&census, term);
+            }
+            let is_undone =
+                |now| recorded.term.is_undone(now, recorded.have_all_restarted(&census));
+            // A read may give too low a term, but never one that is too high.
+            if !goes_on && !record.shows_restore && is_undone(term) {
+                match self.present_term(&unchanged, self.put(&recorded)).await {
+                    Err(Error::Conflict) => continue,
+                    now => record.shows_restore = is_undone(now?),
+                }
             }
             if !goes_on || record.raft_lead.is_none() {
                 self.note_raft_lead(&mut record).await?;
@@ -160,7 +180,10 @@ impl Etcd {
         let (recorded, members) = (self.record().await?.0, self.client.voting_members().await?);
         let (mut pages, mut answers) = (self.metrics.looks(&self.client), Vec::new());
         while !recorded.has_most_of(&self.count(&members, &answers)) {
-            let Some(answer) = pages.next().await else { return Ok(false) };
+            let Some(answer) = pages.next().await else {
+                let census = self.count_without_proxies(&members, &answers).await;
+                return Ok(recorded.has_most_of(&census) && recorded.run() == run);
+            };
             answers.push(answer);
         }
         Ok(recorded.run() == run)
@@ -168,7 +191,7 @@ impl Etcd {
 
     pub(super) async fn vouch_for(&self, id: RunId) -> Result<(), Error> {
         loop {
-            let (record, unchanged) = self.record().await?;
+            let (record, unchanged, _) = self.record().await?;
             if record.id != id {
                 return Err(Error::Conflict);
             }
@@ -182,9 +205,9 @@ impl Etcd {
 
     /// What goes with the founding of a log.
     pub(super) async fn begin_vouched_run(&self) -> Result<Operation, Error> {
-        let recorded = self.record().await?.0;
+        let (recorded, _, term) = self.record().await?;
         let mut record = self.successor(&recorded);
-        record.note(&self.census(&recorded).await?);
+        record.note(&self.census(&recorded).await?, term);
         self.note_raft_lead(&mut record).await?;
         Ok(self.put(&record.vouched()))
     }
@@ -214,10 +237,21 @@ impl Etcd {
     async fn census(&self, recorded: &Record) -> Result<Census, Error> {
         let members = self.client.voting_members().await?;
         let looks: Vec<_> = self.metrics.looks(&self.client).collect().await;
-        let census = self.count(&members, &looks);
+        let census = self.count_without_proxies(&members, &looks).await;
         *self.restarts_warning.lock() = (!census.can_tell())
             .then(|| census.why_unknown(recorded).unwrap_or_else(|| HIDDEN.into()));
         Ok(census)
+    }
+
+    /// What hangs up may be a member from before a restore, or a proxy with nothing behind it. Only the
+    /// first answers a call, and so could have given this client the record.
+    async fn count_without_proxies(&self, members: &[u64], looks: &[Look]) -> Census {
+        let mut census = self.count(members, looks);
+        let certain = members.len().max(looks.iter().flatten().count());
+        if census.members > certain {
+            census.members = self.client.count_answering().await.clamp(certain, census.members);
+        }
+        census
     }
 
     fn count(&self, members: &[u64], looks: &[Look]) -> Census {
@@ -241,17 +275,18 @@ impl Etcd {
             id,
             is_vouched: false,
             forerunners: forerunners.take(kept).collect(),
+            term: Term::default(),
             ..earlier.clone()
         }
     }
 
-    /// The record, and the condition that it is still so. An earlier release of Cairn left none.
-    async fn record(&self) -> Result<(Record, Compare), Error> {
+    /// The record, the condition that it is still so, and Raft's term. An earlier release of Cairn left none.
+    async fn record(&self) -> Result<(Record, Compare, u64), Error> {
         let key = self.layout.run();
-        let pair =
-            self.client.range(Range { key: key.clone(), ..Range::default() }).await?.pairs.pop();
+        let mut reply = self.client.range(Range { key: key.clone(), ..Range::default() }).await?;
+        let pair = reply.pairs.pop();
         let record = pair.as_ref().map(Record::decode).transpose()?.unwrap_or_default();
-        Ok((record, Compare::is(key, pair.map(|it| it.value))))
+        Ok((record, Compare::is(key, pair.map(|it| it.value)), reply.header.raft_term))
     }
 
     fn put(&self, record: &Record) -> Operation {

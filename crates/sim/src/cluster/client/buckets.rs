@@ -17,7 +17,11 @@ impl Client {
         let rules = Lifecycle(rules.into_iter().collect());
         self.world.expiries.allow(&rules.0);
         self.ask(async move |client, node| {
-            node.configure(client.bucket.id, Setting::Lifecycle(rules)).await
+            node.configure(client.bucket.id, Setting::Lifecycle(rules.clone())).await?;
+            if client.bucket.id == client.world.bucket.id {
+                client.world.expiries.acknowledge(rules.0.to_vec());
+            }
+            Ok(())
         })
     }
 

@@ -13,6 +13,7 @@ use cairn_cluster::read_label;
 use cairn_map::DiskId;
 use cairn_store::{Birth, Key, Stat, Version};
 
+use crate::cluster::machine::Start;
 use crate::cluster::machinery::{Contents, Drive};
 use crate::cluster::{Machine, World};
 
@@ -80,6 +81,21 @@ impl Timeline {
     /// The state at `time`.
     pub fn at(&self, time: Duration) -> State {
         self.until(time)[self.until(time).len() - 1]
+    }
+
+    /// Its node's starts that had found it without `version` by `now`. A node may wait long before it
+    /// opens a drive, so one counts from a later fault if it had written nothing there until then.
+    pub fn starts_without(&self, version: Version, now: Duration) -> Vec<Start> {
+        let starts = self.machine.starts();
+        let ends = starts.iter().skip(1).map(|next| next.down_since).chain([Duration::MAX]);
+        let finds_it_gone = |(start, end): (&Start, Duration)| {
+            let later = self.until(now).iter().skip(self.until(start.at).len());
+            let faults = later.take_while(|it| it.by_fault && it.since < end).map(|it| it.since);
+            let at =
+                [start.at].into_iter().chain(faults).find(|&at| !self.at(at).shows(version))?;
+            (at <= now).then(|| Start { at, ..start.clone() })
+        };
+        starts.iter().zip(ends).filter_map(finds_it_gone).collect()
     }
 
     /// Whether it may have flushed at `time` what its states do not show.

@@ -7,8 +7,8 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use cairn_cluster::key::{self, Kind};
-use cairn_cluster::{Operation, VersionId};
-use cairn_map::{Bucket, Change, Disk, Epoch, Map, Partition, PartitionId};
+use cairn_cluster::{ObjectInfo, Operation, VersionId};
+use cairn_map::{Bucket, Change, Disk, DiskId, Epoch, Map, Partition, PartitionId};
 use cairn_store::{Birth, Key, Stat, Version};
 
 use super::copies::{Copies, State, Timeline};
@@ -113,7 +113,8 @@ pub fn has_value_set_aside(world: &World, key: &Key) -> bool {
         store.holds(&salvage, newest.version)
             && store.stat(&salvage).is_some_and(|it| !it.is_damaged())
     };
-    newest.object.is_some() && listing.len() > 1 && listing.iter().any(|it| is_good(it))
+    let is_a_value = ObjectInfo::of(&newest).is_some_and(|it| !it.is_marker());
+    is_a_value && listing.len() > 1 && listing.iter().any(|it| is_good(it))
 }
 
 /// Whether a node wrote the record of a loss over a good copy of the last acknowledged value of `key`,
@@ -159,20 +160,52 @@ fn is_doubted_for_a_floor(world: &World, partition: PartitionId) -> bool {
 /// Whether two histories can have written to one partition. The vows forbid that, unless a node has
 /// forgotten its own, or an operator has given up the disks that had made them.
 ///
-/// After a rebuild, a disk that has lost part of its index may be unable to show that they have not.
-pub fn may_have_diverged(world: &World) -> bool {
+/// After a rebuild, `drive` may be unable to show that they have not, if it has lost part of its index.
+/// So may one that has missed the rebuild before, which is a known issue.
+pub fn may_have_diverged(world: &World, drive: &Drive) -> bool {
     let is_restored =
         |it: &Rc<Machine>| !it.folder().replacements(ms(0), executor::now()).is_empty();
     let gives_up = |it: &Order| matches!(it.operation, Operation::DeclareLost(_));
     let is_excused = (world.registry.has_forked() || world.registry.restorations() > 1)
         && (world.machines().iter().any(is_restored) || world.orders().iter().any(gives_up));
-    let is_damaged = |it: Drive| {
-        it.past().iter().rev().any(|it| it.is_spoilt() && it.outline().has_lost_a_leaf())
+    let has_lost_a_leaf = || {
+        let past = drive.past();
+        let mut since_spoilt = past.iter().skip_while(|it| !it.is_spoilt());
+        since_spoilt.any(|it| it.outline().has_lost_a_leaf())
     };
+    let is_its_divergence = |it: &Change| matches!(it, Change::NoteDiverged { disk, .. } if has_held(world, drive, disk.0));
+    let misread_then =
+        |it: &Revision| drive.has_misread_by(it.at) && it.changes.iter().any(is_its_divergence);
+    let is_damaged = || world.registry.revisions().iter().any(misread_then) || has_lost_a_leaf();
     let is_excused = is_excused
-        || (world.map().rebuilt_at() > Epoch(0)
-            && world.machines().iter().flat_map(|it| it.drives()).any(is_damaged));
+        || (world.map().rebuilt_at() > Epoch(0) && is_damaged())
+        || has_missed_a_rebuild(world, drive);
     is_excused.then(|| Excuse::Diverged.invoke()).is_some()
+}
+
+fn has_held(world: &World, drive: &Drive, disk: DiskId) -> bool {
+    drive.past().iter().rev().any(|it| world.disk_in(&it.autopsy()) == Some(disk))
+}
+
+/// Whether `drive` had no write from after either of the last two rebuilds when its disk diverged.
+/// Nor may it have opened since them, unless it has been harmed.
+fn has_missed_a_rebuild(world: &World, drive: &Drive) -> bool {
+    let revisions = world.registry.revisions();
+    revisions.iter().any(|Revision { at, map, changes }| {
+        changes.iter().any(|change| {
+            let Change::NoteDiverged { disk: (disk, _), .. } = change else { return false };
+            let store = drive.between(*at, *at)[0].autopsy();
+            let objects = store.entries.iter().filter(|it| key::Parsed::of(it.0).is_some());
+            let Some(last) = objects.map(|it| Epoch(it.1.version.born_in())).max() else {
+                return false;
+            };
+            let opened_at =
+                map.disk(*disk).filter(|_| !drive.was_harmed_by(*at)).map(|it| it.opened_at);
+            let last = last.max(opened_at.unwrap_or(last));
+            world.disk_in(&store) == Some(*disk)
+                && map.rebuilds().filter(|&it| last < it).count() > 1
+        })
+    })
 }
 
 /// Whether a diverged disk has put `partition` in doubt, and that has not been accepted since.
@@ -180,10 +213,13 @@ fn is_doubted_for_a_diverged_disk(world: &World, partition: PartitionId) -> bool
     let revisions = world.registry.revisions();
     let changes = revisions.iter().flat_map(|it| it.changes.iter()).rev();
     let mut changes = changes.take_while(|it| **it != Change::AcceptSurvivor { partition });
+    let has_cause = |disk| {
+        world.drives().any(|(_, it)| has_held(world, &it, disk) && may_have_diverged(world, &it))
+    };
     changes.any(|it| {
-        matches!(it, Change::NoteDiverged { partition_count, partitions, .. }
-            if partitions.contains(PartitionId(partition.0 % partition_count)))
-    }) && may_have_diverged(world)
+        matches!(it, Change::NoteDiverged { disk, partition_count, partitions }
+            if partitions.contains(PartitionId(partition.0 % partition_count)) && has_cause(disk.0))
+    })
 }
 
 /// Whether a member has `key` as disputed, and that write really lay below a floor before a rebuild,
@@ -224,11 +260,16 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
     excuse.map(Excuse::invoke).is_some()
 }
 
-/// Whether a harmed drive has flushed `version` of `key`, and has later been without it.
+/// Whether a drive has flushed `version` of `key`, and a fault has then taken it.
 fn has_a_drive_lost(world: &World, key: &Key, version: Version) -> bool {
     Copies::of(world, key).with_twins(key).0.iter().any(|it| {
         let mut since = it.until(executor::now()).iter().skip_while(|it| !it.shows(version));
-        it.drive.is_harmed() && since.any(|it| !it.shows(version))
+        let is_member = |state: &State| {
+            state.disk.is_none_or(|(disk, _)| world.was_member(disk, key, state.since))
+        };
+        since.find(|it| !it.shows(version)).is_some_and(|state| {
+            state.by_fault || (it.drive.was_harmed_by(state.since) && is_member(state))
+        })
     })
 }
 
@@ -240,7 +281,7 @@ fn was_passed_over_unprovably(world: &World, register: &Key, version: Version) -
         map.members(id).is_some_and(|members| {
             let voters = members.disks.iter().filter(|it| it.votes);
             let voters = Vec::from_iter(voters.map(|it| it.disk));
-            voters.len() < 2 && !map.have_every_write(id, &voters)
+            !members.is_quorum(|it| it.votes) && !map.have_every_write(id, &voters)
         })
     };
     let revisions = world.registry.revisions();

@@ -4,7 +4,7 @@
 //! and is never answered. The other checks then refuse any other. That leaves out what an expiry must have
 //! found in the name's other versions, which is checked here against the drives.
 //!
-//! Tags, counts of newer versions and the removal of rules are left to the scenes.
+//! A rule counts only while it may have been in force. Tags are left to the scenes.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,19 +13,21 @@ use std::time::Duration;
 use cairn_bench::history::{Action, Condition, Outcome};
 use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{ObjectInfo, Position, VersionId};
-use cairn_map::{Expiration, LifecycleRule};
+use cairn_map::{Expiration, LifecycleRule, Map};
 use cairn_store::{Key, Version};
 
 use super::stacks::first_lapse;
 use super::{Line, Request, Sight, model_id, model_version};
 use crate::Violation;
-use crate::cluster::machinery::DAWN_MS;
+use crate::cluster::machinery::{DAWN_MS, executor};
 use crate::cluster::{Value, World, ms};
 
 /// The rules that the usual bucket has been given, and what has been entered for them.
 #[derive(Default)]
 pub struct Expiries {
     rules: RefCell<BTreeSet<LifecycleRule>>,
+    /// Each change of rules that was acknowledged, and when.
+    acknowledged: RefCell<Vec<(Duration, Vec<LifecycleRule>)>>,
     entered: RefCell<BTreeSet<Entered>>,
 }
 
@@ -63,6 +65,38 @@ impl Expiries {
         self.rules.borrow_mut().extend(rules.iter().filter(|it| !it.is_disabled).cloned());
     }
 
+    /// Comes after such a request has succeeded.
+    pub fn acknowledge(&self, rules: Vec<LifecycleRule>) {
+        self.acknowledged.borrow_mut().push((executor::now(), rules));
+    }
+
+    /// The first moment from `due` on at which `rule` may have been in force. It is from when a map has it
+    /// until a change that lacks it is acknowledged.
+    fn in_force_from(
+        &self,
+        world: &World,
+        rule: &LifecycleRule,
+        due: Duration,
+    ) -> Option<Duration> {
+        let changes = self.acknowledged.borrow();
+        let Some(&(removed, _)) = changes.iter().rfind(|it| it.0 <= due && !it.1.contains(rule))
+        else {
+            return Some(due);
+        };
+        let has_it = |map: &Map| {
+            map.bucket(world.bucket.id).is_some_and(|it| it.settings.lifecycle.0.contains(rule))
+        };
+        // A change that overlapped the removal may have come after it.
+        if has_it(&world.registry.map_at(removed)) {
+            return Some(due);
+        }
+        let set_again =
+            world.registry.revisions().into_iter().find(|it| removed <= it.at && has_it(&it.map));
+        // A restore may take the map back to before the removal.
+        let restored = world.registry.losses(removed, Duration::MAX);
+        set_again.map(|it| it.at).into_iter().chain(restored).min().map(|it| it.max(due))
+    }
+
     /// All that were ever set.
     pub fn rules(&self) -> Vec<LifecycleRule> {
         self.rules.borrow().iter().cloned().collect()
@@ -98,16 +132,21 @@ impl Expiries {
             name.starts_with(it.filter.prefix().as_bytes())
                 && it.filter.admits_size(info.size_bytes)
         });
-        let as_current = rules.iter().filter_map(|it| match it.current? {
-            Expiration::Days(days) => Some(version.written + day * days),
-            Expiration::Date(date_ms) => Some(ms(date_ms.saturating_sub(DAWN_MS))),
-            Expiration::LoneMarkers(expire) => {
-                (expire && info.is_marker()).then_some(version.written)
-            }
+        let as_current = rules.iter().filter_map(|rule| {
+            let due = match rule.current? {
+                Expiration::Days(days) => version.written + day * days,
+                Expiration::Date(date_ms) => ms(date_ms.saturating_sub(DAWN_MS)),
+                Expiration::LoneMarkers(expire) => {
+                    (expire && info.is_marker()).then_some(version.written)?
+                }
+            };
+            self.in_force_from(world, rule, due)
         });
         let as_current = as_current.min();
-        let days = rules.iter().filter_map(|it| Some(it.noncurrent?.days)).min();
-        let due_beneath = |newer: &Stored| Some(newer.written + day * days?);
+        let due_under = |rule: &LifecycleRule, newer: &Stored| {
+            self.in_force_from(world, rule, newer.written + day * rule.noncurrent?.days)
+        };
+        let due_beneath = |newer| rules.iter().filter_map(|rule| due_under(rule, newer)).min();
         // A request that is never answered makes the checks slow, so only those are entered that left a trace.
         let has_lapsed = |it: &Stored| first_lapse(world, &it.register).is_some();
         let surely_exists = |it: &Stored, named_by, at| {
@@ -148,13 +187,19 @@ impl Expiries {
                 && !world.stacks.was_delete_sent(null, info.version_id, at)
         };
         let Some(deleted) = version.deleted.filter(is_ours) else { return Ok(()) };
-        let covers = |it: &Stored| {
-            due_beneath(it).is_some_and(|due| due <= deleted)
+        let may_exist = |it: &&Stored| {
+            it.written <= deleted
                 && (!world.stacks.was_deleted(null, it.info.version_id, it.flushed..deleted)
                     || has_lapsed(it))
         };
+        let above = Vec::from_iter(above.iter().filter(may_exist));
+        let newer = above.iter().rev().skip(1).filter(|it| !it.info.is_marker()).count();
+        let is_due_under = |rule: &LifecycleRule| {
+            rule.noncurrent.is_some_and(|it| it.newer_versions as usize <= newer)
+                && above.iter().any(|it| due_under(rule, it).is_some_and(|due| due <= deleted))
+        };
         let is_uncovered = |it: &Stored| surely_exists(it, version.flushed, deleted);
-        let was_due = above.iter().any(covers)
+        let was_due = rules.iter().any(is_due_under)
             || (as_lone.is_some_and(|due| due <= deleted) && !below.iter().any(is_uncovered));
         let id = model_id(info.version_id);
         was_due.then_some(()).ok_or_else(|| {

@@ -114,7 +114,11 @@ impl<'a> Limits<'a> {
         let holders = self.holders(write, now).filter(|it| !self.was_found_blank(it, write, now));
         let holders: Vec<_> = holders.collect();
         let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now));
-        let silent: BTreeSet<_> = silent.map(|it| it.machine.id).collect();
+        let silent = Vec::from_iter(silent);
+        if silent.iter().any(|it| self.kept_its_vote_on_a_false_word(it, write, now)) {
+            return Some(Excuse::FalseWord);
+        }
+        let silent: BTreeSet<_> = silent.iter().map(|it| it.machine.id).collect();
         let is_unrecorded = !silent.is_empty() || self.records_are_lost(write, now);
         let is_given_up =
             |it: &&Timeline| self.is_given_up(it, now) && !self.was_at_hand(it, write, now);
@@ -138,6 +142,31 @@ impl<'a> Limits<'a> {
             (turned_back > 1 && !must_wait && holders.iter().all(is_unheard))
                 .then_some(Excuse::TurnedBack)
         }
+    }
+
+    /// Whether a machine was restored in a cluster that is said never to be, and its disk was then taken to
+    /// have lost nothing.
+    fn kept_its_vote_on_a_false_word(
+        &self,
+        timeline: &Timeline,
+        write: Write,
+        now: Duration,
+    ) -> bool {
+        let folder = timeline.machine.folder();
+        let Some((own, _)) = timeline.at(now).disk else { return false };
+        let stops_it = |it: &Change| matches!(it, Change::StopDisk { disk, .. } if *disk == own);
+        let opens_it = |it: &Change| matches!(it, Change::OpenDisk { disk, .. } if *disk == own);
+        let revisions = self.world.registry.revisions();
+        let mut restores = folder.replacements(write.began, now).into_iter();
+        restores.any(|restored| {
+            let since = revisions.iter().filter(|it| (restored..=now).contains(&it.at));
+            let mut before_it_opens = since.take_while(|it| !it.changes.iter().any(opens_it));
+            folder.was_restored_at(restored)
+                && before_it_opens.any(|it| {
+                    // Its node may not have heard yet that the word was taken back.
+                    self.world.layout.is_never_restored && it.changes.iter().any(stops_it)
+                })
+        })
     }
 
     fn is_member(&self, timeline: &Timeline, now: Duration) -> bool {
@@ -212,9 +241,8 @@ impl<'a> Limits<'a> {
         let hides_it = || timeline.may_hide(write.told) || had_it_unseen();
         let flushed = last_with_it.or_else(|| hides_it().then(|| timeline.at(write.told)));
         let Some(flushed) = flushed.filter(|_| timeline.drive.is_harmed()) else { return false };
-        let mut starts = timeline.machine.starts();
-        starts.retain(|it| it.at >= flushed.since && it.at <= now);
-        starts.retain(|it| !timeline.at(it.at).shows(write.version));
+        let mut starts = timeline.starts_without(write.version, now);
+        starts.retain(|it| it.at >= flushed.since);
         starts.iter().any(|start| {
             // The count as the fault left it. Each opening since has raised it.
             let fault = timeline.until(start.at).iter().rfind(|state| state.by_fault);

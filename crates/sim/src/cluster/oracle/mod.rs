@@ -10,9 +10,12 @@ mod expiries;
 mod flushed;
 mod history;
 mod last_copy;
+mod level;
 mod limits;
 mod locks;
 mod marks;
+mod records;
+mod removals;
 mod stacks;
 mod survivors;
 mod tags;
@@ -30,8 +33,10 @@ pub use expiries::Expiries;
 pub use flushed::check_acknowledgement;
 pub use history::History;
 pub use last_copy::check_destructions;
+pub use level::PromisedLevel;
 pub use limits::Order;
 pub use locks::Locks;
+pub use removals::check_removals;
 pub use stacks::{Line, Request, Sight, Stacks, model_id, model_version};
 pub use survivors::demand_settled_keys;
 pub use tags::Tags;
@@ -49,6 +54,8 @@ pub enum Excuse {
     GivenUp,
     /// Two machines that flushed the write were each restored, folder and all, to after their last report.
     TurnedBack,
+    /// The same for one machine, though an operator had said that none is ever restored.
+    FalseWord,
     /// The key's newest version has no intact copy.
     NoIntactCopy,
     /// Two members lost their writes, and the third really was behind.
@@ -69,10 +76,11 @@ pub enum Excuse {
 
 impl Excuse {
     /// Every one.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::LostWithoutRecord,
         Self::GivenUp,
         Self::TurnedBack,
+        Self::FalseWord,
         Self::NoIntactCopy,
         Self::SurvivorBehind,
         Self::SurvivorUnvouched,
@@ -89,6 +97,7 @@ impl Excuse {
             Self::LostWithoutRecord => "runs excused by limit 1: every copy was lost, unrecorded",
             Self::GivenUp => "runs excused by limit 2: an operator gave up the last copies",
             Self::TurnedBack => "runs excused by limit 3: two nodes were turned back, unrecorded",
+            Self::FalseWord => "runs excused by a false word: a node was restored after all",
             Self::NoIntactCopy => "runs excused for an error: no intact copy was left",
             Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
             Self::SurvivorUnvouched => "runs excused for an error: the survivor was unvouched",

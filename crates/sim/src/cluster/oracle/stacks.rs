@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::key::{self, Parsed};
-use cairn_cluster::notes::{CatalogPiece, Note};
 use cairn_cluster::{ObjectInfo, Position, VersionId};
 use cairn_map::{BucketId, CatalogEntry, Setting, Versioning};
 use cairn_model::versions::{self as model, Content, Id, Mode, Outcome};
@@ -20,6 +19,7 @@ use parking_lot::Mutex;
 use super::Excuse;
 use super::history::time;
 use super::limits::{Limits, Write};
+use super::records::{catalog_entry, was_every_record_lost};
 use crate::Violation;
 use crate::cluster::machinery::{Contents, Drive, executor, trace};
 use crate::cluster::{Machine, Value, World};
@@ -222,11 +222,12 @@ fn check_across_lost_modes(
 ) -> Result<(), model::Violation<Rank>> {
     while let Err(violation) = check_within_limits(world, null, &history) {
         let is_lost = |it: &&mut model::Operation<Rank>| {
-            let (Request::SetMode(mode), Outcome::Done(_)) = (&it.action, it.outcome) else {
+            let (Request::SetMode(mode), Outcome::Done(end)) = (&it.action, it.outcome) else {
                 return false;
             };
             let until = time(violation.at.min(world.history.tick()));
-            has_all_gone_back(world, time(it.start), until, |key| is_record_of(*mode, null, key))
+            has_all_gone_back(world, time(it.start), until, |it| is_record_of(*mode, null, it))
+                && was_mode_lost(world, null, *mode, time(it.start)..time(end), until)
         };
         let Some(change) = history.operations.iter_mut().rfind(is_lost) else {
             return Err(violation);
@@ -247,12 +248,14 @@ fn has_all_gone_back(
     world: &World,
     since: Duration,
     until: Duration,
-    is_record: impl Fn(&Key) -> bool,
+    is_record: impl Fn(&CatalogEntry) -> bool,
 ) -> bool {
     let was_never_told = |machine: &Machine, drive: &Drive| {
         let next_start = machine.starts().into_iter().find(|it| it.at > since);
         let records = |it: &Contents| {
-            BTreeSet::from_iter(it.in_use().entries.keys().filter(|it| is_record(it)).cloned())
+            BTreeSet::from_iter(
+                it.in_use().entries.keys().filter_map(catalog_entry).filter(&is_record),
+            )
         };
         let states = drive.between(since, until);
         next_start.is_some_and(|it| it.down_since < since && world.registry.was_lost(since, it.at))
@@ -272,12 +275,44 @@ fn has_all_gone_back(
         })
 }
 
-/// Whether `key` is the entry of a disk's catalog that has `mode` for the bucket of `null`.
-fn is_record_of(mode: Mode, null: &Key, key: &Key) -> bool {
-    let name = key.strip_prefix(&CatalogPiece::key(&Key::new())[..]);
-    let Some(Ok(CatalogEntry::Kept { bucket, setting: Setting::Versioning(kept), .. })) =
-        name.map(postcard::from_bytes)
+/// Whether, by `until`, faults had taken every record of a `change` to `mode`. An entry from before it
+/// is no such record, even with the same mode. A drive erases the record once it has an entry that
+/// outdates it, and then faults must have taken every one of those too.
+fn was_mode_lost(
+    world: &World,
+    null: &Key,
+    mode: Mode,
+    change: Range<Duration>,
+    until: Duration,
+) -> bool {
+    let revisions = world.registry.revisions();
+    let entries_within = |span: Range<Duration>| {
+        let revisions = revisions.iter().filter(|it| span.contains(&it.at));
+        BTreeSet::from_iter(revisions.flat_map(|it| it.map.catalog()))
+    };
+    // After a restore, the change may have made the very entry that a lost history had.
+    let mut earlier =
+        &entries_within(Duration::ZERO..change.start) - &entries_within(change.clone());
+    earlier.extend(world.registry.map_at(change.start).catalog());
+    let were_lost = |is_it: &dyn Fn(&CatalogEntry) -> bool| {
+        was_every_record_lost(world, (change.start, until), |it| is_it(it) && !earlier.contains(it))
+    };
+    were_lost(&|it| is_record_of(mode, null, it)) || were_lost(&|it| ends_a_mode(null, it))
+}
+
+/// Whether `entry` has any mode for the bucket of `null`, or its removal.
+fn ends_a_mode(null: &Key, entry: &CatalogEntry) -> bool {
+    let (&CatalogEntry::Kept { bucket, setting: Setting::Versioning(_), .. }
+    | &CatalogEntry::Removed(bucket)) = entry
     else {
+        return false;
+    };
+    Parsed::of(null).is_some_and(|it| it.bucket == bucket)
+}
+
+/// Whether `entry` has `mode` for the bucket of `null`.
+fn is_record_of(mode: Mode, null: &Key, entry: &CatalogEntry) -> bool {
+    let &CatalogEntry::Kept { bucket, setting: Setting::Versioning(kept), .. } = entry else {
         return false;
     };
     Parsed::of(null).is_some_and(|it| it.bucket == bucket)

@@ -13,11 +13,14 @@ use crate::Violation;
 use crate::cluster::machinery::{Message, Timing, dice, executor, trace};
 use crate::cluster::{World, until_nothing};
 
-/// A request may be shed, or meet a new epoch just before its deadline.
+/// A request may be shed, or begin under a map that is outdated before its deadline.
 const ATTEMPTS: usize = 3;
 
 /// Time for several passes of settling on slow drives, where one may take most of a second.
 const SLOW_PASSES: Duration = Duration::from_secs(10);
+
+/// How often a second try waits for the key to stand still. Any refusal of its own fails the run.
+const WAITS: usize = 5;
 
 type Openings = Vec<(DiskId, Epoch)>;
 
@@ -25,15 +28,38 @@ type Openings = Vec<(DiskId, Epoch)>;
 /// node reach two others. The history checks the answers.
 pub async fn demand_settled_keys(world: &Rc<World>) -> Result<(), Violation> {
     tracing::info!("FINALE: one copy of each settled key must be enough");
-    // A stall of the task that settles keys may outlast the storm, and several of these short periods.
-    let (wait, mut nodes) =
-        (executor::stall_left() + world.layout.upkeep.seal_every * 2, Vec::new());
-    let outcome = demand_after(world, wait, &mut nodes).await;
-    if outcome.is_ok() || !has_slow_passes(world) {
-        return outcome;
+    // A stalled task or a slow save may outlast the storm, and several of these short periods.
+    let saves = world.machines().into_iter().map(|it| it.folder().slow_save_left());
+    let faults_left = saves.fold(executor::stall_left(), Duration::max);
+    let (wait, mut nodes) = (faults_left + world.layout.upkeep.seal_every * 2, Vec::new());
+    let Verdict { refusal: Some(first), .. } = demand_after(world, wait, &mut nodes).await? else {
+        return Ok(());
+    };
+    if !has_slow_passes(world) {
+        return Err(first.violation);
     }
     trace::count("settled reads tried again, as the drives are slow");
-    demand_after(world, wait + SLOW_PASSES, &mut nodes).await
+    // The key is not asked for if a sweep writes to it, or its members are just dropping a tombstone.
+    for _ in 0..WAITS {
+        match demand_after(world, wait + SLOW_PASSES, &mut nodes).await? {
+            Verdict { refusal: Some(second), .. } => return Err(second.violation),
+            Verdict { served, .. } if served.contains(&first.name) => return Ok(()),
+            _ => trace::count("second tries that did not get to the refused key"),
+        }
+    }
+    Err(first.violation)
+}
+
+/// What came of the reads of one outage. The listing has no name.
+#[derive(Default)]
+struct Verdict {
+    served: Vec<Option<String>>,
+    refusal: Option<Refusal>,
+}
+
+struct Refusal {
+    name: Option<String>,
+    violation: Violation,
 }
 
 /// Two periods are enough only if a pass of settling is much shorter than one, as each seal voids the
@@ -50,7 +76,7 @@ async fn demand_after(
     world: &Rc<World>,
     wait: Duration,
     nodes: &mut Vec<NodeId>,
-) -> Result<(), Violation> {
+) -> Result<Verdict, Violation> {
     let names = world.names();
     let states = || Vec::from_iter(names.iter().map(|name| state(world, name)));
     let before = states();
@@ -62,23 +88,38 @@ async fn demand_after(
         nodes.sort_by_cached_key(|_| dice::bits());
     }
     let (&[reader, first, second, ..], true) = (&nodes[..], is_at_rest(world)) else {
-        return Ok(());
+        return Ok(Verdict::default());
     };
     let settled = names.iter().zip(before).zip(states());
-    let settled = settled.filter(|((_, before), now)| before == now);
+    let settled = settled.filter(|((_, before), now)| is_unwritten(before, now));
     let settled = Vec::from_iter(settled.filter_map(|((name, _), now)| Some((&name[..], now?.1))));
 
     let away: [NodeId; 2] = [first, second];
     let held = world.network.hold(move |it: &Message| it.from == reader && away.contains(&it.to));
     let client = world.client(reader);
-    let outage =
-        Outage { world, away, since: executor::now(), settled: &settled, owed: RefCell::default() };
-    for &(name, _) in &settled {
-        outage.insist(Some(name), async || client.get(name).await.err()).await?;
-    }
-    if settled.len() == names.len() {
-        let query = ListQuery { limit: 1000, ..ListQuery::default() };
-        outage.insist(None, async || client.list(query.clone()).await.err()).await?;
+    let outage = Outage {
+        world,
+        reader,
+        away,
+        since: executor::now(),
+        settled: &settled,
+        owed: RefCell::default(),
+    };
+    let mut verdict = Verdict::default();
+    let listing = (settled.len() == names.len()).then_some(None);
+    for name in settled.iter().map(|it| Some(it.0)).chain(listing) {
+        let attempt = async || match name {
+            Some(name) => client.get(name).await.err(),
+            None => client.list(ListQuery { limit: 1000, ..ListQuery::default() }).await.err(),
+        };
+        let (outcome, name) = (outage.insist(name, attempt).await, name.map(String::from));
+        match outcome {
+            Ok(is_served) => verdict.served.extend(is_served.then_some(name)),
+            Err(violation) => {
+                verdict.refusal = Some(Refusal { name, violation });
+                break;
+            }
+        }
     }
     drop(held);
     for name in outage.owed.take() {
@@ -88,11 +129,12 @@ async fn demand_after(
         })
         .await?;
     }
-    Ok(())
+    Ok(verdict)
 }
 
 struct Outage<'a> {
     world: &'a World,
+    reader: NodeId,
     away: [NodeId; 2],
     since: Duration,
     settled: &'a [(&'a str, Registers)],
@@ -101,28 +143,33 @@ struct Outage<'a> {
 }
 
 impl<'a> Outage<'a> {
-    /// `attempt` gets `name`, or lists all names.
+    /// `attempt` gets `name`, or lists all names. Says whether that was served, and not just excused.
     async fn insist(
         &self,
         name: Option<&str>,
         attempt: impl AsyncFn() -> Option<Error>,
-    ) -> Result<(), Violation> {
+    ) -> Result<bool, Violation> {
         let mut errors = Vec::new();
         while errors.len() < ATTEMPTS {
+            let epoch = self.world.machine(self.reader).host().map(|it| it.node().map().epoch());
             let Some(error) = attempt().await else {
                 trace::count(name.map_or("settled listings served", |_| "settled keys served"));
-                return Ok(());
+                return Ok(true);
             };
+            let may_pass = error == Error::Overloaded || epoch != Some(self.world.map().epoch());
             errors.push(error);
+            if !may_pass {
+                break;
+            }
         }
         if self.has_marked_a_survivor(name) {
             trace::count("settled reads excused, as a survivor fell behind");
-            return Ok(());
+            return Ok(false);
         }
         if let Some(rewritten) = self.rewritten(name) {
             trace::count("settled reads excused, as a sweep rewrote the key");
             self.owed.borrow_mut().push(rewritten);
-            return Ok(());
+            return Ok(false);
         }
         let (what, away) = (name.unwrap_or("the listing"), self.away);
         Err(Violation(format!("{what} is settled, but with {away:?} away it gives {errors:?}")))
@@ -156,17 +203,30 @@ fn is_at_rest(world: &World) -> bool {
         && matches!(world.registry.execute(Call::Run), Ok(Answer::Run(run)) if run.is_vouched)
 }
 
-type Registers = Vec<(VersionId, Version)>;
+/// The version in each, and whether that is a tombstone.
+type Registers = Vec<(VersionId, Version, bool)>;
+
+type State = Option<(Openings, Registers)>;
+
+/// To drop a tombstone is no write, and leaves a key as settled as it was.
+fn is_unwritten(before: &State, now: &State) -> bool {
+    let (Some(before), Some(now)) = (before, now) else { return false };
+    let kept =
+        before.1.iter().filter(|it @ (.., is_tombstone)| !is_tombstone || now.1.contains(it));
+    before.0 == now.0 && kept.eq(&now.1)
+}
 
 /// The openings of the members, and what they all have in each register of `name`. `None` if they
 /// differ, as after a write that failed.
-fn state(world: &World, name: &str) -> Option<(Openings, Registers)> {
+fn state(world: &World, name: &str) -> State {
     let (map, key) = (world.map(), world.store_key(name));
     let members = world.members_for(&map, &key);
     let version = |disk| {
         let autopsy = world.drive(disk).contents().autopsy();
         let own = autopsy.entries.iter().filter(|(it, _)| key::null_of(it) == key);
-        Registers::from_iter(own.map(|(it, stat)| (key::version_id(it), stat.version)))
+        Registers::from_iter(
+            own.map(|(it, stat)| (key::version_id(it), stat.version, stat.object.is_none())),
+        )
     };
     let first = version(*members.first()?);
     let openings = members.iter().map(|it| (it.id, it.opened_at)).collect();

@@ -128,7 +128,7 @@ impl Storm {
             (registry.backup(), registry.restorations(), world.map());
         let (at, machines) = (executor::now(), world.machines());
         let folders: Vec<_> = machines.iter().map(|it| it.folder().files()).collect();
-        let (was_sound, promised_level) = (!registry.has_amnesia(), world.promised_level.get());
+        let was_sound = !registry.has_amnesia();
         let witness = is_worst_case.then(|| world.any_machine().id);
         match witness {
             Some(_) => self.lull(dice::within(ms(300)..ms(1500))).await,
@@ -152,10 +152,6 @@ impl Storm {
         let away = others.iter().filter(|_| witness.is_some() || dice::chance(0.5));
         let away: Vec<_> = away.map(|(machine, _)| world.isolate(machine.id)).collect();
         self.put_back(state);
-        // With the registry and every machine back in the past, no trace is left of a later raise.
-        if others.is_empty() && registry.restorations() != restorations {
-            world.promised_level.set(promised_level);
-        }
         join_all(struck.into_iter().map(|(it, files)| self.restore(it, files, Some(at)))).await;
         self.linger().await;
         drop(away);

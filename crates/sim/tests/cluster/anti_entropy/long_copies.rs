@@ -2,6 +2,7 @@
 
 use cairn_cluster::{Operation, Upkeep};
 use cairn_map::NodeId;
+use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Layout, Value, ms, until};
 
@@ -87,9 +88,37 @@ fn commits_that_wait_for_a_copy_hold_no_room_on_its_sources() {
 }
 
 #[test]
+fn an_object_counts_at_most_three_times_if_its_tags_change_while_it_is_copied() {
+    counts_while_it_is_copied(3);
+}
+
+/// C copies the object for the commit of a claim, while its round copies both the object and the claim.
+#[test]
 #[should_panic(expected = "all say: the object has counted N times")]
 fn known_issue_an_object_counts_more_than_twice_if_its_tags_change_while_it_is_copied() {
-    counts_while_it_is_copied(2);
+    holds(async |stage| {
+        stage.machine(C).stop().await;
+        put_long(&stage).await;
+        let (rounds, reads) = (stage.hold_rounds(C), stage.hold(C, [A, B], "Read"));
+        let after_the_claim = stage.network.hold(|it: &Message| {
+            let text = (it.text)();
+            let head = text.split("version").next().unwrap_or_default();
+            it.from == WRITER && head.starts_with("Commit") && !head.contains("\\x05key")
+        });
+        stage.machine(C).start();
+        stage.until_caught(&rounds, 1).await?;
+        let copy = async {
+            stage.until_caught(&after_the_claim, 2).await?;
+            rounds.release();
+            sleep(ms(500)).await;
+            let times = used_bytes(&stage, C) / LONG_BYTES;
+            assert!(times <= 2, "the object has counted {times} times");
+            [after_the_claim, reads].into_iter().for_each(|it| it.release());
+            Played::Ok(())
+        };
+        futures::join!(stage.client(WRITER).set_tags(KEY), copy).1?;
+        Ok(())
+    });
 }
 
 /// C's commits to its own disk are dropped once A and B have answered, some while they open a source.
@@ -201,8 +230,7 @@ fn a_full_disk_copies_the_longest_of_the_overwrites_that_grow_first() {
 }
 
 #[test]
-#[should_panic(expected = "all say: a disk that needs no more room than its peers stays behind")]
-fn known_issue_a_full_disk_cannot_copy_a_long_overwrite_that_it_has_missed() {
+fn a_full_disk_copies_a_long_overwrite_that_it_has_missed() {
     holds(async |stage| {
         put_long(&stage).await;
         stage.until_whole().await?;
@@ -217,10 +245,32 @@ fn known_issue_a_full_disk_cannot_copy_a_long_overwrite_that_it_has_missed() {
     });
 }
 
-async fn rot_on_a_full_disk(stage: &Stage) -> Played {
+#[test]
+fn a_full_disk_keeps_the_value_before_while_it_cannot_see_two_copies_of_the_overwrite() {
+    holds(async |stage| {
+        put_long(&stage).await;
+        stage.until_whole().await?;
+        let on_c = || stage.machine(C).drives()[0].contents().autopsy().stat(&stage.store_key(KEY));
+        let before = on_c().map(|it| it.version);
+        let held = (stage.cut(WRITER, [C]), stage.hold_rounds(C));
+        put_long(&stage).await;
+        fill_up(&stage, &[A, B, C]).await;
+        let unseen = stage.hold(C, [B], "Attest");
+        drop(held);
+        stage.until_caught(&unseen, 2).await?;
+        assert_eq!(on_c().map(|it| it.version), before);
+        unseen.release();
+        stage.until_whole().await
+    });
+}
+
+async fn rot_on_a_full_disk(stage: &Stage, has_headroom: bool) -> Played {
     put_long(stage).await;
     stage.until_whole().await?;
     fill_up(stage, &[A, B, C]).await;
+    if !has_headroom {
+        fill(stage, A, 0).await;
+    }
     rot_byte(stage, &[A], 20_000).await;
     stage.order(Operation::Scrub).await?;
     until("the rot is found", || stage.trouble().is_some()).await
@@ -229,7 +279,7 @@ async fn rot_on_a_full_disk(stage: &Stage) -> Played {
 #[test]
 fn a_repair_that_lacks_room_says_so_and_ends_once_there_is_some() {
     holds_uncached(async |stage| {
-        rot_on_a_full_disk(&stage).await?;
+        rot_on_a_full_disk(&stage, false).await?;
         let host = stage.machine(A).host().expect("it runs");
         let repair = || host.node().jobs().into_iter().find(|it| it.name == "repair");
         until("it waits", || repair().is_some_and(|it| !it.waiting_for.is_empty())).await?;
@@ -242,12 +292,17 @@ fn a_repair_that_lacks_room_says_so_and_ends_once_there_is_some() {
 }
 
 #[test]
-#[should_panic(expected = "all say: the damage stays, though both peers have intact copies")]
-fn known_issue_a_full_disk_cannot_repair_a_long_object() {
+fn a_full_disk_repairs_a_long_object() {
     holds_uncached(async |stage| {
-        rot_on_a_full_disk(&stage).await?;
+        rot_on_a_full_disk(&stage, true).await?;
         let is_whole = stage.until_whole().await.is_ok();
         assert!(is_whole, "the damage stays, though both peers have intact copies");
+        // Its copy outlasts a crash, and is good enough to be the only one.
+        stage.restart(A);
+        stage.until_whole().await?;
+        rot_byte(&stage, &[B, C], 20_000).await;
+        let get = stage.client(READER).get(KEY).await;
+        assert_eq!(get.map(|it| it.map(|it| it.size_bytes)), Ok(Some(LONG_BYTES)));
         Ok(())
     });
 }

@@ -10,11 +10,12 @@ use cairn_map::{
     Setting, Synced,
 };
 use cairn_sim::Violation;
-use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::machinery::{REGISTRY, trace};
 use cairn_sim::cluster::{Crash, Files, Value, ms, until, until_nothing};
 use futures::future::select;
 
+use super::returning_buckets::expect_export;
 use crate::recovery::registry_runs::replace_unaware_members;
 use crate::stage::*;
 
@@ -197,7 +198,7 @@ fn a_name_stays_with_the_bucket_that_was_created_after_a_removal() {
     });
 }
 
-async fn revoke_after_a_backup(stage: &Stage) -> Backup {
+async fn back_up_with_a_key(stage: &Stage) -> Backup {
     let key = AccessKey {
         id: "leaked".into(),
         secret: "secret".into(),
@@ -207,7 +208,11 @@ async fn revoke_after_a_backup(stage: &Stage) -> Backup {
         expires_s: None,
     };
     reshape(stage, Change::PutAccessKey(key)).await;
-    let backup = Backup::of(stage).await;
+    Backup::of(stage).await
+}
+
+async fn revoke_after_a_backup(stage: &Stage) -> Backup {
+    let backup = back_up_with_a_key(stage).await;
     reshape(stage, Change::RemoveAccessKey { id: "leaked".into() }).await;
     backup
 }
@@ -235,6 +240,39 @@ fn a_revoked_key_stays_revoked() {
     });
 }
 
+/// As the threat model says.
+#[test]
+fn a_revocation_is_undone_if_the_disks_are_restored_with_all_else() {
+    holds(async |stage| {
+        let backup = back_up_with_a_key(&stage).await;
+        let images = [A, B, C].map(|node| (node, stage.snapshot(node)));
+        reshape(&stage, Change::RemoveAccessKey { id: "leaked".into() }).await;
+        backup.restore(&stage);
+        images.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.until_whole().await?;
+        assert!(accepts_the_revoked_key(&stage).await);
+        Ok(())
+    });
+}
+
+/// As the threat model says.
+#[test]
+fn a_revocation_that_was_answered_with_an_error_need_not_outlast_a_restore() {
+    holds(async |stage| {
+        let backup = back_up_with_a_key(&stage).await;
+        [A, B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        let machine = stage.machine(WRITER);
+        let revoked = machine.perform(async |host| host.coordinator().revoke("leaked").await);
+        assert!(revoked.await.expect("it runs").is_err());
+        assert_eq!(stage.map().access_key("leaked"), None);
+        backup.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        assert!(accepts_the_revoked_key(&stage).await);
+        Ok(())
+    });
+}
+
 #[test]
 fn a_removed_bucket_is_not_found_under_its_name_after_a_rebuild() {
     holds(async |stage| {
@@ -245,6 +283,25 @@ fn a_removed_bucket_is_not_found_under_its_name_after_a_rebuild() {
         assert!(find(&stage, READER).await.is_err());
         stage.until_whole().await?;
         assert_eq!(find(&stage, READER).await, Err(Error::NoSuchBucket));
+        Ok(())
+    });
+}
+
+/// The registry is vouched for before the disks have told it what they know.
+#[test]
+fn a_vouched_registry_does_not_stand_in_for_disks_that_have_yet_to_give_their_catalogs() {
+    holds(async |stage| {
+        revoke_after_a_backup(&stage).await.restore(&stage);
+        let _unheard = [A, B, C].map(|node| stage.hold_change(node, "Recall"));
+        stage.machines().iter().for_each(|machine| machine.start());
+        until("it is vouched for", || trace::counted("vouched") > 0).await?;
+        [A, B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+        sleep(ms(5000)).await;
+        assert!(stage.map().access_key("leaked").is_some());
+        let find = |map: &Map| map.access_key("leaked").map(drop).ok_or(());
+        let reader = stage.machine(READER);
+        let found = reader.perform(async move |host| host.coordinator().look_up(find).await).await;
+        assert_eq!(found, Some(Err(Error::Unavailable)));
         Ok(())
     });
 }
@@ -699,7 +756,8 @@ fn nor_does_that_if_the_disk_serves_through_both_restores() {
 
 /// The simulator cannot copy a process. Machines that hear nothing of a removal are in the state that
 /// they would be turned back to, so they stand in for those. Some may go `away` before the rest hear.
-async fn put_unaware_of_a_removal(stage: &Stage, away: &[NodeId]) -> (BucketId, Value) {
+pub async fn put_unaware_of_a_removal(stage: &Stage, away: &[NodeId]) -> (BucketId, Value) {
+    stage.buckets_may_return.set(true);
     let bucket = create(stage).await;
     let client = stage.client(READER).in_bucket(bucket.clone());
     client.delete(KEY).await.expect("all is well");
@@ -719,7 +777,7 @@ async fn put_into_a_removed_bucket(stage: &Stage, away: &[NodeId]) -> Played {
     expect_revival(stage, bucket, value).await
 }
 
-async fn expect_revival(stage: &Stage, bucket: BucketId, value: Value) -> Played {
+pub async fn expect_revival(stage: &Stage, bucket: BucketId, value: Value) -> Played {
     sleep(stage.layout.config.sweep_every * 2).await;
     stage.until_whole().await?;
     expect_salvaged(stage, bucket, value).await
@@ -760,8 +818,7 @@ fn the_third_keeps_that_put_if_the_other_two_lose_their_copies() {
 }
 
 #[test]
-#[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_the_third_sweeps_that_put_away_if_the_other_two_go_back_at_once() {
+fn the_third_keeps_that_put_if_the_other_two_go_back_at_once() {
     lose_two_copies_at_once(false);
 }
 
@@ -782,17 +839,13 @@ fn lose_two_copies_in_turn(are_wiped: bool) {
     });
 }
 
-/// The map does not say when each seat was taken.
 #[test]
-#[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_the_third_sweeps_that_put_away_if_the_other_two_are_replaced_in_turn() {
+fn the_third_keeps_that_put_if_the_other_two_are_replaced_in_turn() {
     lose_two_copies_in_turn(true);
 }
 
-/// Nor does it say whether a roll-back came after the removal.
 #[test]
-#[should_panic(expected = "all say: the bucket is gone")]
-fn known_issue_the_third_sweeps_that_put_away_if_the_other_two_are_restored() {
+fn the_third_keeps_that_put_if_the_other_two_are_restored_in_turn() {
     lose_two_copies_in_turn(false);
 }
 
@@ -836,6 +889,30 @@ fn they_keep_that_put_if_one_of_them_is_replaced_while_it_is_away() {
     });
 }
 
+/// B loses its copy, and C never returns. A then looks like a member that has missed a delete.
+#[test]
+#[should_panic(expected = "all say: the last copy is swept away")]
+fn known_issue_the_third_sweeps_that_put_if_one_loses_its_copy_and_the_other_is_given_up() {
+    holds(async |stage| {
+        let image = stage.snapshot(B);
+        let name = key::object(&*create(&stage).await, KEY).expect("it is short");
+        let (bucket, value) = put_unaware_of_a_removal(&stage, &[B, C]).await;
+        let drive = stage.drive(&stage.disk(A));
+        let is_on_a = || drive.contents().autopsy().stat(&name).is_some();
+        sleep(stage.layout.config.sweep_every * 2).await;
+        assert!(is_on_a(), "it does not wait for the others");
+        stage.bring_back(B, image);
+        stage.add_newcomer().await?;
+        stage.give_up(C).await?;
+        stage.until_whole().await?;
+        sleep(stage.layout.config.quorum_timeout + stage.layout.config.sweep_every * 2).await;
+        stage.machine(A).stop().await;
+        assert!(is_on_a(), "the last copy is swept away");
+        stage.machine(A).start();
+        expect_revival(&stage, bucket, value).await
+    });
+}
+
 /// Lets the registry make `epochs` changes, so slowly that the nodes which are up see them come.
 async fn let_epochs_pass(stage: &Stage, epochs: usize) {
     let delta = Change::encode(&[]);
@@ -851,12 +928,16 @@ async fn let_epochs_pass(stage: &Stage, epochs: usize) {
 }
 
 /// Nothing is restored. C misses a delete and the removal, and is away for `epochs`.
-async fn remove_without_c(stage: &Stage, bucket: &Arc<Bucket>, epochs: usize) -> Played {
+async fn miss_a_removal(stage: &Stage, bucket: &Arc<Bucket>, epochs: usize) {
     stage.machine(C).crash(Crash::Power);
     let client = stage.client(WRITER).in_bucket(bucket.clone());
     client.delete(KEY).await.expect("two members are well");
     client.remove_bucket().await.expect("it is empty");
     let_epochs_pass(stage, epochs).await;
+}
+
+async fn remove_without_c(stage: &Stage, bucket: &Arc<Bucket>) -> Played {
+    miss_a_removal(stage, bucket, 0).await;
     stage.machine(C).start();
     stage.until_whole().await?;
     sleep(stage.layout.config.sweep_every * 2).await;
@@ -870,21 +951,70 @@ fn a_disk_that_has_long_needed_no_round_revives_no_bucket_after_a_short_absence(
         put_into(&stage, &bucket).await;
         stage.let_reports_pass().await;
         let_epochs_pass(&stage, 1 << 15).await;
-        remove_without_c(&stage, &bucket, 0).await?;
+        remove_without_c(&stage, &bucket).await?;
         assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
         Ok(())
     });
 }
 
+/// C's partition cannot spare it when it returns, as B has been lost meanwhile.
+async fn return_late_beside_a_lost_peer(stage: &Stage) -> Result<BucketId, Violation> {
+    let bucket = give_privileges(stage).await;
+    put_into(stage, &bucket).await;
+    stage.let_reports_pass().await;
+    miss_a_removal(stage, &bucket, 1 << 15).await;
+    stage.order(Operation::DeclareLost(vec![stage.disk(B).id])).await?;
+    stage.machine(C).start();
+    stage.add_newcomer().await?;
+    stage.until_whole().await?;
+    stage.order(Operation::AcceptSurvivors).await?;
+    Ok(bucket.id)
+}
+
 #[test]
 fn what_a_disk_revives_after_a_long_absence_is_shown_to_nobody_and_can_be_removed_again() {
     holds(async |stage| {
-        let bucket = give_privileges(&stage).await;
+        let bucket = return_late_beside_a_lost_peer(&stage).await?;
+        expect_only_errors_and_remove(&stage, bucket, C).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: its removal was undone")]
+fn known_issue_a_disk_that_was_long_away_brings_a_removed_bucket_back_if_a_peer_is_lost() {
+    holds(async |stage| {
+        let bucket = return_late_beside_a_lost_peer(&stage).await?;
+        assert!(stage.map().bucket(bucket).is_none(), "its removal was undone");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: a sound disk needs an operator")]
+fn known_issue_a_disk_that_was_long_away_and_missed_a_removal_must_be_replaced() {
+    holds_in_production(async |stage| {
+        let (bucket, disk) = (create(&stage).await, stage.disk(C).id);
         put_into(&stage, &bucket).await;
         stage.let_reports_pass().await;
-        remove_without_c(&stage, &bucket, 1 << 15).await?;
-        stage.order(Operation::AcceptSurvivors).await?;
-        expect_only_errors_and_remove(&stage, bucket.id, C).await
+        miss_a_removal(&stage, &bucket, 1 << 15).await;
+        stage.machine(C).start();
+        let is_lost = || stage.map().disk(disk).is_none_or(|it| it.is_lost());
+        until("it has decided", || is_lost() || !stage.machine(C).replicas().is_empty()).await?;
+        assert!(!is_lost(), "a sound disk needs an operator");
+        stage.until_whole().await
+    });
+}
+
+#[test]
+fn a_disk_that_was_long_away_brings_no_removed_bucket_back() {
+    holds(async |stage| {
+        let bucket = give_privileges(&stage).await;
+        let value = stage.client(WRITER).in_bucket(bucket.clone()).put(KEY, 100).await;
+        stage.let_reports_pass().await;
+        miss_a_removal(&stage, &bucket, 1 << 15).await;
+        stage.machine(C).start();
+        stage.add_newcomer().await?;
+        expect_export(&stage, &bucket, value.expect("all was well")).await
     });
 }
 
@@ -917,7 +1047,7 @@ fn a_value_whose_delete_was_missed_is_kept_while_a_member_hangs_and_is_then_swep
         stage.let_reports_pass().await;
         let name = key::object(&bucket, KEY).expect("it is short");
         let unanswered = stage.hold(C, [A], "LookUpAfter");
-        remove_without_c(&stage, &bucket, 0).await?;
+        remove_without_c(&stage, &bucket).await?;
         stage.until_caught(&unanswered, 1).await?;
         let replica = stage.machine(C).replicas().remove(0);
         let is_kept = async || {
@@ -974,6 +1104,7 @@ enum News {
 /// The registry is told of the move that C would have seen, and given the reports that all would have sent.
 /// The `losers` lose the put again before they hear of the removal.
 async fn put_after_a_move(stage: &Stage, losers: &[NodeId], news: News) -> Played {
+    stage.buckets_may_return.set(true);
     stage.client(WRITER).delete(KEY).await.expect("all is well");
     stage.add_newcomer().await?;
     stage.until_whole().await?;
@@ -1107,7 +1238,7 @@ async fn stage_a_later_floor(stage: &Stage, third: NodeId) {
 }
 
 /// As if `node` had gone on, and was then turned back to where it is.
-fn stage_a_later_report(stage: &Stage, node: NodeId) {
+pub fn stage_a_later_report(stage: &Stage, node: NodeId) {
     let last = stage.registry.backup().reports(Some(node)).pop().expect("it has reported");
     let mut report = NodeReport::decode(&last.body).expect("it is intact");
     report.disks[0].flush_count += 1000;
@@ -1325,6 +1456,7 @@ fn a_late_revival_does_not_undo_a_later_removal() {
         stage.until_caught(&late, 1).await?;
         late.release();
         deaf.release();
+        stage.add_newcomer().await?;
         stage.until_whole().await?;
         assert!(stage.map().bucket(bucket).is_none(), "its removal was undone");
         Ok(())

@@ -84,6 +84,7 @@ fn a_removals_own_read_repair_of_a_failed_put_does_not_bring_the_bucket_back() {
 fn a_put_from_before_a_removal_writes_nothing_into_the_bucket_that_has_come_back() {
     for step in ["Reserve", "Commit"] {
         holds(async move |stage| {
+            stage.buckets_may_return.set(true);
             let bucket = create(&stage).await;
             let late = stage.hold(READER, [A, B, C], step);
             let direct = async {
@@ -127,5 +128,20 @@ fn a_missed_delete_and_a_failed_put_of_one_key_do_not_bring_a_removed_bucket_bac
         sleep(stage.layout.config.sweep_every * 2).await;
         assert!(removal.is_err() || stage.map().bucket(bucket).is_none(), "its removal was undone");
         clear_up(&stage).await
+    });
+}
+
+#[test]
+fn a_removal_that_has_failed_does_not_take_a_bucket_that_was_then_said_to_exist() {
+    holds(async |stage| {
+        let id = create(&stage).await;
+        let last_step = stage.hold_change(WRITER, "RemoveBucket");
+        assert_eq!(ask(&stage, WRITER, Request::Remove).await, Err(Error::Unavailable));
+        assert_eq!(ask(&stage, READER, Request::Create).await, Err(Error::BucketExists));
+        assert_eq!(stage.map().bucket(id).map(|it| it.closing), Some(None));
+        last_step.release();
+        sleep(ms(1000)).await;
+        assert!(stage.map().bucket(id).is_some());
+        Ok(())
     });
 }

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use cairn_bench::history::Condition;
-use cairn_cluster::Operation;
-use cairn_map::Bucket;
+use cairn_cluster::{Operation, key};
 use cairn_map::registry::State;
+use cairn_map::{Bucket, Change, Epoch};
+use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Files, Machine, ms, until};
+use cairn_sim::cluster::machinery::{Drive, trace};
+use cairn_sim::cluster::{Crash, Files, Machine, Value, ms, until, until_nothing};
 
+use super::catalogs::{expect_revival, propose, put_unaware_of_a_removal, stage_a_later_report};
 use crate::recovery::forgotten_floors::{folders, go_back};
 use crate::stage::*;
 
@@ -76,26 +79,288 @@ fn a_disk_that_serves_through_a_rebuild_does_not_vote_before_it_has_told_of_a_re
     });
 }
 
+/// Nothing is restored. C `leaves`, and misses a delete and the removal. The registry is then lost.
+fn a_removal_outlasts_a_rebuild(leaves: impl AsyncFn(&Stage) + Copy + Sync + 'static) {
+    holds(async move |stage| {
+        let bucket =
+            stage.client(WRITER).find_or_create_bucket("albums").await.expect("all is well");
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        client.put(KEY, 100).await.expect("all is well");
+        stage.let_reports_pass().await;
+        let (drive, name) = (stage.drive(&stage.disk(C)), key::object(&bucket, KEY));
+        let has_it = || drive.contents().autopsy().stat(name.as_ref().expect("it is short"));
+        leaves(&stage).await;
+        client.delete(KEY).await.expect("two members are well");
+        client.remove_bucket().await.expect("it is empty");
+        stage.let_reports_pass().await;
+        assert!(has_it().is_some_and(|it| it.object.is_some()));
+
+        stage.registry.restore(State::default());
+        stage.machine(C).start();
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        sleep(stage.layout.config.sweep_every * 2).await;
+        assert!(stage.map().bucket(bucket.id).is_none(), "its removal was undone");
+        assert!(!stage.disk(C).is_lost());
+        stage.machine(C).stop().await;
+        assert_eq!(has_it(), None, "it is never swept");
+        stage.machine(C).start();
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rebuild_brings_no_bucket_back_that_was_removed_while_a_node_was_down() {
+    a_removal_outlasts_a_rebuild(async |stage| stage.machine(C).crash(Crash::Power));
+}
+
+#[test]
+fn a_rebuild_brings_no_bucket_back_that_was_removed_while_a_node_was_stopped() {
+    a_removal_outlasts_a_rebuild(async |stage| stage.machine(C).stop().await);
+}
+
+/// A and B stand in for machines that are restored with their memory, and C for one that was cut off.
+/// The rebuilt map has it as behind, so it takes the removal for sure.
+#[test]
+fn a_put_into_a_removed_bucket_outlasts_a_rebuild_though_its_last_holder_was_away() {
+    holds(async |stage| {
+        let images = [A, B].map(|node| (node, stage.snapshot(node)));
+        let (bucket, value) = put_unaware_of_a_removal(&stage, &[A, B, C]).await;
+        propose(&stage, Change::MarkBehind { disk: stage.disk(C).id, partition: PARTITION }).await;
+        stage.let_reports_pass().await;
+        stage.registry.restore(State::default());
+        images.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+        stage.machine(C).start();
+        stage.order(REBUILD).await?;
+        until("it is back", || stage.map().bucket(bucket).is_some()).await?;
+        sleep(ms(5000)).await;
+        stage.order(Operation::AcceptSurvivors).await?;
+        expect_revival(&stage, bucket, value).await
+    });
+}
+
+/// C has an object whose delete it missed, and A is away. B is then restored, and has only C to go by.
+async fn catch_up_beside_a_missed_delete(stage: Stage, is_removed: bool) -> Played {
+    let bucket = stage.client(WRITER).find_or_create_bucket("albums").await.expect("all is well");
+    let client = stage.client(WRITER).in_bucket(bucket);
+    client.put(KEY, 100).await.expect("all is well");
+    stage.let_reports_pass().await;
+    stage.machine(C).stop().await;
+    until_nothing(async || client.delete(KEY).await.err().map(|it| it.to_string())).await?;
+    if is_removed {
+        client.remove_bucket().await.expect("it is empty");
+    }
+    stage.machine(A).stop().await;
+    stage.machine(C).start();
+    let puts_work = async || until_nothing(async || stage.put().await.err().map(|it| it.0)).await;
+    puts_work().await?;
+    until("C has caught up", || stage.disk(C).behind.is_empty()).await?;
+    let image = stage.snapshot(B);
+    stage.put().await?;
+    stage.let_reports_pass().await;
+    stage.bring_back(B, image);
+    until("it is found old", || stage.disk(B).rolled_back_at > Epoch(0)).await?;
+    assert!(puts_work().await.is_ok(), "it does not catch up");
+    stage.machine(A).start();
+    stage.until_whole().await
+}
+
+#[test]
+fn a_restored_disk_catches_up_from_one_that_had_missed_a_delete_while_the_third_is_away() {
+    holds(async |stage| catch_up_beside_a_missed_delete(stage, false).await);
+}
+
+#[test]
+#[should_panic(expected = "all say: it does not catch up")]
+fn known_issue_a_restored_disk_waits_for_the_third_if_its_source_has_missed_a_removal() {
+    holds(async |stage| catch_up_beside_a_missed_delete(stage, true).await);
+}
+
+/// A waits here by the same rule as above. If it caught up without B, nothing would show that both had lost the put.
+#[test]
+fn a_put_into_a_removed_bucket_is_kept_if_one_holder_is_restored_while_another_is_away() {
+    holds(async |stage| {
+        let [of_a, of_b] = [A, B].map(|node| stage.snapshot(node));
+        let (bucket, value) = put_unaware_of_a_removal(&stage, &[A, B]).await;
+        stage.bring_back(A, of_a);
+        sleep(ms(5000)).await;
+        stage.bring_back(B, of_b);
+        expect_revival(&stage, bucket, value).await
+    });
+}
+
+/// The drives that their nodes keep for the objects of a removed bucket, and say so.
+fn retired_drives(stage: &Stage) -> Vec<Drive> {
+    let mut retired = Vec::new();
+    for machine in stage.machines() {
+        for (path, state) in machine.host().map(|it| it.disks()).unwrap_or_default() {
+            if state.to_string().contains("export them") {
+                retired.push(machine.drives().remove(Machine::slot(&path)));
+            }
+        }
+    }
+    retired
+}
+
+/// The removal stands, the cluster heals, and a drive that an operator is told to export has `value`.
+pub async fn expect_export(stage: &Stage, bucket: &Bucket, value: Value) -> Played {
+    let has_returned = || stage.map().bucket(bucket.id).is_some();
+    until("a disk is retired", || !retired_drives(stage).is_empty() || has_returned()).await?;
+    stage.until_whole().await?;
+    sleep(stage.layout.config.sweep_every * 2).await;
+    assert!(!has_returned(), "its removal was undone");
+    let name = key::object(bucket, KEY).expect("it is short");
+    let export = |it: &Drive| Some(it.contents().autopsy().read(&name)?.1);
+    let exported = retired_drives(stage).iter().find_map(export);
+    assert_eq!(exported, Some(value.bytes(0..value.size_bytes).to_vec()));
+    Ok(())
+}
+
+/// A's disk goes back to before a delete, a removal and a move, and so may its folder. A is left down.
+async fn restore_past_a_move(
+    stage: &Stage,
+    with_its_folder: bool,
+) -> Result<(Arc<Bucket>, Value), Violation> {
+    let writer = stage.client(WRITER);
+    let bucket = writer.find_or_create_bucket("albums").await.expect("all is well");
+    let client = writer.in_bucket(bucket.clone());
+    let value = client.put(KEY, 100).await.expect("all is well");
+    let (image, files) = stage.back_up(A);
+    client.delete(KEY).await.expect("all is well");
+    client.remove_bucket().await.expect("it is empty");
+    stage.add_newcomer().await?;
+    stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+    until("D has the seat", || stage.holders(KEY).contains(&stage.disk(D).id)).await?;
+    stage.until_whole().await?;
+    stage.let_reports_pass().await;
+    match with_its_folder {
+        true => stage.restore(A, (image, files)),
+        false => stage.roll_back(A, 0, image),
+    }
+    Ok((bucket, value))
+}
+
+async fn start_a_and_expect_export(
+    stage: &Stage,
+    (bucket, value): &(Arc<Bucket>, Value),
+) -> Played {
+    stage.machine(A).start();
+    sleep(stage.layout.config.sweep_every * 2).await;
+    stage.add_newcomer().await?;
+    expect_export(stage, bucket, *value).await
+}
+
+/// Not even a node that may format unasked erases the objects.
+#[test]
+fn one_old_disk_brings_no_removed_bucket_back_after_a_move() {
+    holds(async |stage| {
+        start_a_and_expect_export(&stage, &restore_past_a_move(&stage, false).await?).await
+    });
+}
+
+#[test]
+fn one_old_machine_brings_no_removed_bucket_back_after_a_move() {
+    holds_in_production(async |stage| {
+        start_a_and_expect_export(&stage, &restore_past_a_move(&stage, true).await?).await
+    });
+}
+
+#[test]
+fn nor_does_it_if_a_fellow_member_is_away_when_it_opens() {
+    holds_in_production(async |stage| {
+        let old = restore_past_a_move(&stage, true).await?;
+        let apart = stage.cut(A, [B]);
+        stage.machine(A).start();
+        until("it has decided", || {
+            trace::counted("peers-awaited") > 0 || stage.map().bucket(old.0.id).is_some()
+        })
+        .await?;
+        drop(apart);
+        start_a_and_expect_export(&stage, &old).await
+    });
+}
+
+#[test]
+fn nor_does_it_if_the_registry_is_rebuilt_before_it_is_replaced() {
+    holds_in_production(async |stage| {
+        let old = restore_past_a_move(&stage, false).await?;
+        start_a_and_expect_export(&stage, &old).await?;
+        stage.registry.restore(State::default());
+        stage.restart(A);
+        stage.order(REBUILD).await?;
+        expect_export(&stage, &old.0, old.1).await
+    });
+}
+
+#[test]
+fn that_disk_can_be_replaced() {
+    holds_in_production(async |stage| {
+        start_a_and_expect_export(&stage, &restore_past_a_move(&stage, true).await?).await?;
+        until("it serves again", || {
+            stage.machine(A).offer_drives();
+            !stage.machine(A).replicas().is_empty()
+        })
+        .await
+    });
+}
+
+/// Makes a bucket with one object, and then adds the newcomer.
+async fn bucket_that_may_return(stage: &Stage) -> Result<Arc<Bucket>, Violation> {
+    stage.buckets_may_return.set(true);
+    let bucket = stage.client(WRITER).find_or_create_bucket("albums").await.expect("all is well");
+    stage.client(WRITER).in_bucket(bucket.clone()).put(KEY, 100).await.expect("all is well");
+    stage.add_newcomer().await.map(|()| bucket)
+}
+
+/// A has missed the delete and the removal, and its reports say that it has gone back since. It looks just
+/// like a machine with the last copy of a put that came after the removal.
 #[test]
 #[should_panic(expected = "all say: its removal was undone")]
-fn known_issue_one_old_disk_brings_a_removed_bucket_back_after_a_move() {
+fn known_issue_a_machine_that_is_restored_with_its_memory_brings_a_removed_bucket_back() {
     holds(async |stage| {
-        let writer = stage.client(WRITER);
-        let bucket = writer.find_or_create_bucket("albums").await.expect("all is well");
-        let client = writer.in_bucket(bucket.clone());
-        client.put(KEY, 100).await.expect("all is well");
-        let image = stage.snapshot(A);
-        client.delete(KEY).await.expect("all is well");
-        client.remove_bucket().await.expect("it is empty");
-        stage.add_newcomer().await?;
-        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
-        until("D has the seat", || stage.holders(KEY).contains(&stage.disk(D).id)).await?;
+        let bucket = bucket_that_may_return(&stage).await?;
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
         stage.until_whole().await?;
         stage.let_reports_pass().await;
-        stage.bring_back(A, image);
+        let away = stage.isolate(A);
+        client.delete(KEY).await.expect("two members are well");
+        client.remove_bucket().await.expect("it is empty");
+        let (partition, from, to) = (PARTITION, stage.disk(C).id, stage.disk(D).id);
+        propose(&stage, Change::StartMove { partition, from, to }).await;
+        stage_a_later_report(&stage, A);
+        drop(away);
         sleep(stage.layout.config.sweep_every * 2).await;
         stage.until_whole().await?;
         assert!(stage.map().bucket(bucket.id).is_none(), "its removal was undone");
         Ok(())
+    });
+}
+
+/// Nothing is restored. A's drive is out of sight while the bucket is removed, and then B's is too.
+#[test]
+#[should_panic(expected = "all say: its removal was undone")]
+fn known_issue_a_disk_that_is_needed_back_after_it_seemed_blank_brings_a_removed_bucket_back() {
+    holds_in_production(async |stage| {
+        let bucket = bucket_that_may_return(&stage).await?;
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+        until("D has the seat", || stage.holders(KEY).contains(&stage.disk(D).id)).await?;
+        stage.until_whole().await?;
+        let hide_drive = async |node| {
+            stage.machine(node).stop().await;
+            let (disk, image) = (stage.disk(node).id, stage.snapshot(node));
+            stage.wipe(node);
+            until("it is lost", || stage.map().seated(disk).is_lost()).await.map(|()| image)
+        };
+        let of_a = hide_drive(A).await?;
+        client.delete(KEY).await.expect("two members are well");
+        client.remove_bucket().await.expect("it is empty");
+        let of_b = hide_drive(B).await?;
+        for (node, image) in [(A, of_a), (B, of_b)] {
+            stage.bring_back(node, image);
+            sleep(ms(10_000)).await;
+        }
+        assert!(stage.map().bucket(bucket.id).is_none(), "its removal was undone");
+        stage.add_newcomer().await
     });
 }

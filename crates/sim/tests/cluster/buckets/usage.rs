@@ -177,8 +177,8 @@ fn a_scrub_corrects_saved_digests_and_counts_that_are_wrong_and_no_others() {
         sleep(ms(3000)).await;
         assert_eq!(trace::counted("digests-corrected"), 0);
         for machine in world.machines() {
-            // The format, the partitioner, no partition and no damaged key.
-            let empty = ([3, Kind::ALL.len() as u8], world.map().partitioner(), [0_u8; 2]);
+            // The format, the partitioner, no partition, no damaged key and no room for markers.
+            let empty = ([4, Kind::ALL.len() as u8], world.map().partitioner(), [0_u8; 3]);
             let spoilt = Spoilt(postcard::to_extend(&empty, Vec::new()).expect("it is plain data"));
             let saved = machine.perform(async |host| {
                 let store = &host.replicas()[0].store;

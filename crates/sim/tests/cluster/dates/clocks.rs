@@ -858,3 +858,25 @@ fn one_voter_that_has_missed_a_vote_makes_no_write_wait_for_the_next_second() {
         });
     }
 }
+
+/// Early in the first put's second, two of its members restart and forget that they saw it begin.
+#[test]
+#[should_panic(expected = "all say: it has waited")]
+fn known_issue_a_put_waits_for_the_next_second_after_two_members_have_restarted() {
+    holds(async |stage| {
+        until_clocks_reach(&stage, SimRuntime::right_ms(), 3000).await;
+        stage.put().await?;
+        for node in [A, B] {
+            stage.machine(node).stop().await;
+            stage.machine(node).start();
+            until("it serves", || !stage.machine(node).replicas().is_empty()).await?;
+        }
+        stage.client(WRITER).put("other", 100).await.expect("all are well");
+        let second = || SimRuntime::right_ms() / 1000;
+        let began_in = second();
+        stage.client(WRITER).put(KEY, 100).await.expect("all are well");
+        expect_no_future_date(&stage, KEY).await;
+        assert!(second() == began_in, "it has waited");
+        Ok(())
+    });
+}

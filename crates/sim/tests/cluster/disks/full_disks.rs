@@ -16,10 +16,10 @@ use crate::stage::*;
 
 /// Fills the disk of `node` as other partitions would, until about `spare_bytes` are left.
 pub async fn fill(world: &World, node: NodeId, spare_bytes: u64) {
-    let store = world.machine(node).replicas().remove(0).store.clone();
+    let replica = world.machine(node).replicas().remove(0);
     let filling = async move {
         for number in 0_u32.. {
-            let stats = store.stats();
+            let (store, stats) = (&replica.store, replica.stats());
             let left_bytes = (stats.capacity_bytes - stats.used_bytes).saturating_sub(spare_bytes);
             let header = Header {
                 key: key::local(&number.to_be_bytes()),
@@ -130,6 +130,27 @@ fn full_disks_get_their_votes_back_after_a_power_cut() {
             Ok(())
         });
     }
+}
+
+#[test]
+fn five_disks_that_puts_have_filled_become_whole_after_a_power_cut() {
+    let scene = async |world: Rc<World>| {
+        let (machines, mut refusals) = (world.machines(), 0);
+        for number in 0.. {
+            let client = world.client(machines[number % machines.len()].id);
+            match client.put(&format!("filler-{number}"), SIZES[number % 2]).await {
+                Ok(_) => refusals = 0,
+                Err(Error::Full) if refusals < 20 => refusals += 1,
+                Err(Error::Full) => break,
+                Err(error) => panic!("put {number} got {error:?}"),
+            }
+        }
+        machines.iter().for_each(|it| it.crash(Crash::Power));
+        machines.iter().for_each(|it| it.start());
+        world.until_whole().await
+    };
+    let play = |run| script(run, || Layout::plain(5), scene).map(|it| it.counters);
+    campaign(8).run(play).expect_no_violation();
 }
 
 #[test]
@@ -552,6 +573,7 @@ fn deletes_of_absent_keys_leave_full_disks_the_room_to_get_their_votes_back() {
 fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(
     count: usize,
     is_never_restored: bool,
+    is_freed: bool,
 ) {
     let seldom_sealed = move |layout: &mut Layout| {
         (layout.upkeep.seal_every, layout.is_never_restored) = (ms(20_000), is_never_restored);
@@ -569,7 +591,7 @@ fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(
         let delete = stage.client(WRITER).delete(KEY).await;
         assert!(delete.is_ok(), "only one node is away, and a delete gives {delete:?}");
         // It has its vote without having caught up.
-        if is_never_restored {
+        if is_freed {
             unfill(&stage, C).await;
         }
         Ok(())
@@ -578,18 +600,26 @@ fn a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(
 
 #[test]
 fn a_full_disk_gets_its_vote_back_after_a_few_deletes_of_absent_keys() {
-    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(3, false);
+    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(3, false, false);
 }
 
 #[test]
 fn a_full_disk_gets_its_vote_back_after_many_deletes_of_absent_keys() {
-    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150, true);
+    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150, true, true);
 }
 
 #[test]
-#[should_panic(expected = "all say: only one node is away, and a delete gives Err(Unavailable)")]
-fn known_issue_a_full_disk_gets_no_vote_back_after_many_deletes_of_absent_keys() {
-    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150, false);
+fn a_full_disk_that_may_have_been_restored_gets_it_back_too_as_it_lacks_only_such_tombstones() {
+    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150, false, true);
+}
+
+/// It cannot copy the last of them, so no seal ends, and none of them is ever dropped.
+#[test]
+#[should_panic(
+    expected = "all say: stuck since N.Ns: disk N may have missed writes in N partitions"
+)]
+fn known_issue_a_full_disk_stays_behind_after_many_deletes_of_absent_keys() {
+    a_full_disk_gets_its_vote_back_after_deletes_of_absent_keys(150, false, false);
 }
 
 async fn leave_percent_free(stage: &Stage, percents: impl IntoIterator<Item = u64>) {
@@ -612,17 +642,22 @@ fn puts_go_on_while_a_nearly_full_disk_is_away_and_the_others_are_well_filled() 
 }
 
 #[test]
-fn with_a_fourth_node_puts_go_on_while_a_full_disk_is_away_until_another_is_nearly_full() {
+fn with_a_fourth_node_puts_go_on_while_a_full_disk_is_away_until_another_is_full() {
     holds(async |stage| {
         stage.add_newcomer().await?;
         let rounds = stage.hold_rounds(D);
         leave_percent_free(&stage, [6, 6, 1]).await;
         stage.client(WRITER).put("unasked", 100).await.ok();
-        assert_eq!(stage.client(WRITER).put("before", 100).await, Err(Error::Full));
+        stage.client(WRITER).put("before", 100).await.expect("A, B and D have room");
         stage.machine(C).crash(Crash::Power);
         stage.client(WRITER).put("after", 100).await.expect("A and B have room");
         leave_percent_free(&stage, [6, 3]).await;
-        stage.client(WRITER).put("too much", 100).await.expect_err("only A has room to spare");
+        stage.client(WRITER).put("more", 100).await.expect("A and B still have room");
+        leave_percent_free(&stage, [6, 1]).await;
+        stage.client(WRITER).put("too much", 100).await.expect_err("only A has room");
+        let on_a = stage.machine(A).drives()[0].contents().autopsy();
+        assert!(on_a.stat(&stage.store_key("too much")).is_none(), "a refused put was written");
+        unfill(&stage, B).await;
         stage.machine(C).start();
         until("C is back", || !stage.machine(C).replicas().is_empty()).await?;
         unfill(&stage, C).await;
@@ -644,4 +679,34 @@ fn puts_go_on_without_a_nearly_full_disk_though_it_once_refused_a_long_one() {
         client.put("after", 100).await.expect("only one node is away");
         Ok(())
     });
+}
+
+/// Four disks are about 85% full on average, and the move that would relieve C has not ended.
+fn put_beside_the_fullest_disk(free_percent: u64) {
+    holds(async move |stage| {
+        stage.add_newcomer().await?;
+        let _rounds = stage.hold_rounds(D);
+        let capacity_bytes = stage.machine(A).replicas()[0].store.capacity_bytes();
+        for (node, percent) in [(D, 37), (A, 11), (B, 11), (C, free_percent)] {
+            fill(&stage, node, capacity_bytes * percent / 100).await;
+        }
+        for name in ["first", "second", "third"] {
+            let put = stage.client(WRITER).put(name, 100).await;
+            put.unwrap_or_else(|error| panic!("the cluster has room, and a put gave {error:?}"));
+        }
+        for node in [A, B, C, D] {
+            unfill(&stage, node).await;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn puts_go_on_at_a_mean_of_85_percent_while_no_disk_is_full() {
+    put_beside_the_fullest_disk(3);
+}
+
+#[test]
+fn one_full_disk_refuses_no_put_at_a_mean_of_85_percent() {
+    put_beside_the_fullest_disk(1);
 }

@@ -413,20 +413,53 @@ fn known_issue_an_old_clone_that_takes_the_address_replaces_a_node_that_has_had_
     });
 }
 
+async fn return_after_a_blank_clone(stage: Stage) -> Played {
+    let disk = stage.disk(A).id;
+    stage.put_without(C).await?;
+    stage.machine(A).crash(Crash::Power);
+    let (clone, _) = start_clone(&stage, None);
+    sleep(ms(10_000)).await;
+    stage.machine(A).start();
+    clone.kill();
+    sleep(ms(6000)).await;
+    assert!(stage.map().disk(disk).is_some_and(|it| !it.is_lost()), "its healthy disk is lost");
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_was_taken_for_blank_stays_lost_if_it_has_objects_of_a_removed_bucket() {
+    holds_in_production(async |stage| {
+        let (writer, disk) = (stage.client(WRITER), stage.disk(A).id);
+        let bucket = writer.find_or_create_bucket("albums").await.expect("all is well");
+        let client = writer.in_bucket(bucket.clone());
+        client.put(KEY, 100).await.expect("all is well");
+        stage.machine(A).stop().await;
+        let (clone, _) = start_clone(&stage, None);
+        let is_lost = || stage.map().disk(disk).is_none_or(|it| it.is_lost());
+        until("it is taken for blank", is_lost).await?;
+        client.delete(KEY).await.expect("two members are there");
+        client.remove_bucket().await.expect("it is empty");
+        stage.machine(A).start();
+        clone.kill();
+        sleep(ms(10_000)).await;
+        assert!(is_lost() && stage.map().bucket(bucket.id).is_none(), "it was taken back");
+        stage.add_newcomer().await
+    });
+}
+
+#[test]
+fn a_disk_that_a_blank_clone_had_recorded_as_lost_is_taken_back() {
+    holds_with(as_in_production, return_after_a_blank_clone);
+}
+
 #[test]
 #[should_panic(expected = "all say: its healthy disk is lost")]
 fn known_issue_a_blank_clone_has_the_disk_of_a_node_that_is_down_recorded_as_lost() {
     holds_with(as_in_production, async |stage| {
-        let disk = stage.disk(A).id;
-        stage.put_without(C).await?;
-        stage.machine(A).crash(Crash::Power);
-        let (clone, _) = start_clone(&stage, None);
-        sleep(ms(10_000)).await;
-        stage.machine(A).start();
-        clone.kill();
-        sleep(ms(6000)).await;
-        assert!(stage.map().disk(disk).is_some_and(|it| !it.is_lost()), "its healthy disk is lost");
-        Ok(())
+        // The rebuild then has somewhere to go.
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
+        return_after_a_blank_clone(stage).await
     });
 }
 

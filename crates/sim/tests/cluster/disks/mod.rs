@@ -1,8 +1,10 @@
 //! One disk is full, fails, rots, goes back in time or is in the wrong place.
 
 pub mod displaced_disks;
+mod failed_adds;
 pub mod full_disks;
 pub mod late_writes;
+mod markers_on_full_disks;
 pub mod misplaced_disks;
 pub mod regained_votes;
 pub mod roll_backs;

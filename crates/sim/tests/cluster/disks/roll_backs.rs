@@ -11,6 +11,7 @@ use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, Message, REGISTRY, trace};
 use cairn_sim::cluster::{Crash, Cut, ms, until, until_nothing};
 
+use crate::hand_over::handing_over::rot_for_a_while;
 use crate::stage::*;
 
 /// A flushes a put that C misses, and is restored to before it. As a rule it has not reported by then.
@@ -101,6 +102,25 @@ fn a_former_member_is_heard_before_a_member_that_crashed_is_believed() {
     holds_with_and_thanks_to(on_physical_machines, Rule::FormerMembersAreHeard, async |stage| {
         let _away = leave_the_last_copy_on_a_former_member(&stage).await?;
         sleep(ms(3000)).await;
+        stage.probe().await;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_former_member_that_cannot_read_the_last_copy_ends_the_wait_and_uncovers_no_older_value() {
+    let uncached = |layout: &mut cairn_sim::cluster::Layout| {
+        on_physical_machines(layout);
+        layout.config.cache_bytes = 0;
+    };
+    holds_with(uncached, async |stage| {
+        let away = leave_the_last_copy_on_a_former_member(&stage).await?;
+        let pass = rot_for_a_while(&stage, A, 50, 50).await;
+        drop(away);
+        until("B has its vote", || stage.disk(B).is_unmarked(PARTITION)).await?;
+        assert!(stage.disk(A).leftover.contains(PARTITION), "it has forgotten the copy");
+        assert_eq!(stage.client(READER).get(KEY).await, Err(cairn_cluster::Error::Damaged));
+        pass();
         stage.probe().await;
         Ok(())
     });

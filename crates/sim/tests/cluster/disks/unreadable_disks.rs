@@ -1,6 +1,6 @@
 //! Disks that no longer open, and so cannot hand over what they have.
 
-use cairn_cluster::Operation;
+use cairn_cluster::{Format, Operation};
 use cairn_disk::{Faults, Image};
 use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -209,8 +209,13 @@ enum Misreading {
 }
 
 /// A has the only good copy, and misreads for a while.
-fn misread_the_last_good_copy(misreading: Misreading, is_replaced: bool) {
-    let adjust = |it: &mut Layout| (it.formats_unasked, it.config.cache_bytes) = (false, 0);
+fn misread_the_last_good_copy(misreading: Misreading, leave: Format) {
+    misread_and_format(misreading, leave, |it| {
+        (it.formats_unasked, it.config.cache_bytes) = (false, 0)
+    });
+}
+
+fn misread_and_format(misreading: Misreading, leave: Format, adjust: fn(&mut Layout)) {
     holds_with(adjust, async move |stage| {
         let drive = stage.machine(A).drives().remove(0);
         let set_fault = async |is_on| match misreading {
@@ -223,14 +228,23 @@ fn misread_the_last_good_copy(misreading: Misreading, is_replaced: bool) {
         };
         sleep(ms(1500)).await;
         let value = stage.client(READER).get(KEY).await;
-        set_fault(true).await;
-        rot_bytes(&stage, &[B, C], &[50]).await;
+        // A node that formats unasked does so at once, so the others must have rotted by then.
+        if stage.layout.formats_unasked {
+            stage.machine(A).stop().await;
+            rot_bytes(&stage, &[B, C], &[50]).await;
+            set_fault(true).await;
+        } else {
+            set_fault(true).await;
+            rot_bytes(&stage, &[B, C], &[50]).await;
+        }
         if matches!(misreading, Misreading::Zeros) {
             stage.probe().await;
         }
         sleep(ms(5000)).await;
-        if is_replaced {
-            stage.machine(A).offer_drives();
+        match leave {
+            Format::Never => {}
+            Format::Blank => stage.machine(A).admit_drive(0, leave).await,
+            Format::Anything => stage.machine(A).offer_drives(),
         }
         sleep(ms(3000)).await;
         set_fault(false).await;
@@ -246,18 +260,46 @@ fn misread_the_last_good_copy(misreading: Misreading, is_replaced: bool) {
 
 #[test]
 fn the_last_good_copy_outlasts_wrong_reads_if_its_disk_is_left_alone() {
-    misread_the_last_good_copy(Misreading::Zeros, false);
-    misread_the_last_good_copy(Misreading::Superblocks, false);
+    misread_the_last_good_copy(Misreading::Zeros, Format::Never);
+    misread_the_last_good_copy(Misreading::Superblocks, Format::Never);
 }
 
 #[test]
-#[should_panic(expected = "all say: the last good copy is erased")]
-fn known_issue_replace_erases_the_last_good_copy_on_a_drive_that_reads_as_zeros() {
-    misread_the_last_good_copy(Misreading::Zeros, true);
+fn a_node_that_formats_unasked_spares_the_last_good_copy() {
+    misread_and_format(Misreading::Superblocks, Format::Never, |it| it.config.cache_bytes = 0);
 }
 
 #[test]
-#[should_panic(expected = "all say: the last good copy is erased")]
-fn known_issue_replace_erases_the_last_good_copy_if_the_others_have_rotted_unnoticed() {
-    misread_the_last_good_copy(Misreading::Superblocks, true);
+fn replace_spares_the_last_good_copy_on_a_drive_that_reads_as_zeros() {
+    misread_the_last_good_copy(Misreading::Zeros, Format::Anything);
+}
+
+#[test]
+fn replace_spares_the_last_good_copy_if_the_others_have_rotted_unnoticed() {
+    misread_the_last_good_copy(Misreading::Superblocks, Format::Anything);
+}
+
+#[test]
+fn add_spares_a_drive_that_has_read_as_zeros_since_before_its_node_started() {
+    misread_the_last_good_copy(Misreading::Zeros, Format::Blank);
+}
+
+#[test]
+fn replace_spares_the_last_good_copy_if_the_only_member_left_has_rotted() {
+    let adjust = |it: &mut Layout| (it.formats_unasked, it.config.cache_bytes) = (false, 0);
+    holds_with(adjust, async |stage| {
+        sleep(ms(1500)).await;
+        let drive = stage.machine(A).drives().remove(0);
+        flip_superblocks(&stage).await;
+        stage.wipe(B);
+        rot_bytes(&stage, &[C], &[50]).await;
+        sleep(ms(5000)).await;
+        stage.machine(A).offer_drives();
+        sleep(ms(3000)).await;
+        let states = stage.machine(A).host().expect("it runs").disks();
+        assert!(states[0].1.to_string().contains("last good copy"), "{states:?}");
+        flip_superblocks(&stage).await;
+        assert!(drive.contents().autopsy().read(&stage.store_key(KEY)).is_some());
+        Ok(())
+    });
 }

@@ -917,7 +917,12 @@ fn a_disputed_upload_over_a_deleted_object_is_not_completed_after_its_abort() {
 /// The abort loses its place in the queue. A finds no veto yet, and commits after the abort's answer.
 #[test]
 fn a_disputed_upload_is_not_completed_by_a_hand_over_that_its_abort_overtakes() {
-    holds_with(slow_and_uncached, async |stage| {
+    // If A is the controller, an election comes first. No sweep may end the upload meanwhile.
+    let with_lasting_uploads = |layout: &mut Layout| {
+        slow_and_uncached(layout);
+        layout.config.upload_lifetime *= 2;
+    };
+    holds_with(with_lasting_uploads, async |stage| {
         stage.add_newcomer().await?;
         let (mut upload, held, mend) = dispute_a_completion(&stage, None).await;
         let away = stage.isolate(A);
@@ -1202,10 +1207,7 @@ fn a_failed_put_that_a_restored_member_has_too_is_not_shown_while_it_is_made_voi
 
 /// C answers alone, so the void goes on before B has handed over.
 #[test]
-#[should_panic(
-    expected = "all say: stuck since N.Ns: disk N lost writes that it had flushed, and has yet to catch up"
-)]
-fn known_issue_a_restored_member_with_the_only_good_copy_of_a_failed_put_never_catches_up() {
+fn a_restored_member_with_the_only_good_copy_of_a_failed_put_catches_up() {
     holds_uncached(bring_back_a_failed_put_during_its_void);
 }
 

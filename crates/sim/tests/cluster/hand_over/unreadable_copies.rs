@@ -15,6 +15,7 @@ use crate::hand_over::handing_over::*;
 use crate::hand_over::returning_disks::rot_metadata_at;
 use crate::losses::accepted_losses::keep_tags_apart;
 use crate::losses::remains::lose;
+use crate::recovery::forgotten_floors::{folders, go_back};
 use crate::stage::*;
 
 /// A has left, and no copy can be read. Gives what ends the fault of A.
@@ -214,6 +215,44 @@ fn a_rebuild_of_the_registry_neither_erases_an_unreadable_copy_nor_waits_for_it(
     }
 }
 
+/// D takes A's seat and gives it back. The map that is rebuilt is from before both.
+#[test]
+#[should_panic(expected = "all say: the roll call waits for a disk that has given all it can read")]
+fn known_issue_a_rebuild_from_before_a_disks_seat_waits_for_its_unreadable_copy() {
+    holds_uncached(async |stage| {
+        stage.add_newcomer().await?;
+        stage.client(WRITER).put(KEY, 1000).await.expect("all are well");
+        stage.until_whole().await?;
+        let (older, [a, d]) = (folders(&stage).await, [A, D].map(|it| stage.disk(it).id));
+        stage.order(Operation::Drain(vec![a])).await?;
+        until("A has left", || !stage.holders(KEY).contains(&a)).await?;
+        until_a_has_forgotten(&stage).await?;
+        let rot = [D, B, C].map(|node| rot_for_a_while(&stage, node, 100, 100));
+        let pass = futures::future::join_all(rot).await.remove(0);
+        stage.order(Operation::Undrain(vec![a])).await?;
+        stage.order(Operation::Drain(vec![d])).await?;
+        until("D has left", || !stage.holders(KEY).contains(&d)).await?;
+        sleep(ms(10_000)).await;
+
+        go_back(&stage, Default::default(), &older);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        sleep(ms(30_000)).await;
+        let troubles = stage.machine(READER).perform(async |host| host.troubles().await).await;
+        let is_named =
+            troubles.iter().flatten().any(|it| it.contains("cannot finish handing over"));
+        let waits = is_named && stage.map().awaits_roll_call(PARTITION);
+        pass();
+        until("the roll call is over", || !stage.map().awaits_roll_call(PARTITION)).await?;
+        match waits {
+            true => Err(Violation(
+                "the roll call waits for a disk that has given all it can read".into(),
+            )),
+            false => Ok(()),
+        }
+    });
+}
+
 async fn until_it_serves(stage: &Stage) -> Played {
     until_nothing(async || {
         let put = stage.client(WRITER).hanging_up_after(ms(500)).put("another", 10).await;
@@ -252,7 +291,7 @@ fn a_doubt_neither_erases_an_unreadable_copy_nor_waits_for_it() {
     }
 }
 
-/// B has lost its writes, C is behind and D has crashed, so they wait for A to forget its keys.
+/// B has lost its writes, C is behind and D has crashed, so they wait for A to hand over.
 async fn have_the_members_wait_for_a(stage: &Stage) -> Result<impl FnOnce() + use<>, Violation> {
     let pass = leave_beside_three_damaged_copies(stage).await?;
     let old = stage.snapshot(B);
@@ -287,8 +326,7 @@ fn members_without_a_quorum_do_not_have_an_unreadable_copy_erased() {
 }
 
 #[test]
-#[should_panic(expected = "all say: stuck since N.Ns: the partition gives errors")]
-fn known_issue_members_without_a_quorum_wait_for_a_disk_that_keeps_an_unreadable_copy() {
+fn members_without_a_quorum_do_not_wait_for_a_disk_that_keeps_an_unreadable_copy() {
     holds_uncached(async |stage| {
         drop(have_the_members_wait_for_a(&stage).await?);
         until_it_serves(&stage).await

@@ -1,5 +1,7 @@
 //! A disk turns up after the survivors were accepted without it, and a floor has passed that loss.
 
+use std::cell::Cell;
+
 use cairn_bench::history::Condition;
 use cairn_cluster::key::{self, Kind};
 use cairn_cluster::notes::{self, StampNote};
@@ -8,7 +10,7 @@ use cairn_disk::Image;
 use cairn_map::{NodeId, Presence};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::trace;
+use cairn_sim::cluster::machinery::{Message, trace};
 use cairn_sim::cluster::{Crash, Layout, Value, ms, until, until_nothing};
 use cairn_store::{Header, Key, Version};
 
@@ -72,6 +74,31 @@ fn a_backup_that_comes_after_the_acceptance_is_kept_as_disputed() {
         hand_over_again(&stage).await?;
         expect_for_good(&stage, None).await
     });
+}
+
+#[test]
+fn a_late_backup_loses_nothing_if_the_floor_rises_during_its_hand_over() {
+    let counters = holds(async |stage| {
+        let (value, image) = lose_a_value(&stage).await?;
+        accept(&stage).await?;
+
+        // The first three commits store its claim, and the next three would write the object.
+        let commits = Cell::new(0);
+        let unwritten = stage.network.hold(move |it: &Message| {
+            it.from == D
+                && (it.text)().starts_with("Commit")
+                && commits.replace(commits.get() + 1) >= 3
+        });
+        stage.add_machine(1);
+        stage.bring_back(D, image);
+        stage.until_caught(&unwritten, 3).await?;
+        stage.raise_the_floor().await?;
+        let before = trace::counted("lost-disk-redundant");
+        drop(unwritten);
+        until("it is handed over", || trace::counted("lost-disk-redundant") > before).await?;
+        expect_dispute(&stage, value).await
+    });
+    assert!(counters.get("expired-gift-freed") > 0);
 }
 
 /// Has the members' nodes format blank drives, for as long as the result is kept. D formats nothing.

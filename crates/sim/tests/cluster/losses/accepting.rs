@@ -78,6 +78,55 @@ fn a_disk_that_still_fails_is_given_up() {
 }
 
 #[test]
+fn a_drive_that_takes_no_writes_hands_over_before_it_is_given_up() {
+    let healthy = Faults::default();
+    for faults in [Faults { write_error: 1.0, ..healthy }, Faults { flush_error: 1.0, ..healthy }] {
+        holds(async move |stage| {
+            let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+            drive_of_a(&stage).disk().set_faults(faults);
+            try_to_accept(&stage, value).await?;
+            accept_in_the_end(&stage, value).await?;
+            set_failed(&stage, false);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_drive_whose_writes_hang_hands_over_before_it_is_given_up() {
+    holds(async |stage| {
+        let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;
+        drive_of_a(&stage).set_hang(Some(Hang::Writes));
+        set_failed(&stage, false);
+        sleep(ms(60_000)).await;
+        try_to_accept(&stage, value).await?;
+        accept_in_the_end(&stage, value).await?;
+        drive_of_a(&stage).set_hang(None);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_serving_drive_whose_writes_hang_is_told_from_one_that_hangs_altogether() {
+    for hang in [Hang::Writes, Hang::All] {
+        holds(async move |stage| {
+            let disk = stage.disk(A).id;
+            let is_readable = async || {
+                let machine = stage.machine(A);
+                machine.perform(async move |host| host.hangs_only_on_writes(disk).await).await
+            };
+            assert_eq!(is_readable().await, Some(false));
+            drive_of_a(&stage).set_hang(Some(hang));
+            stage.put().await?;
+            until("it is missed", || stage.disk(A).presence != Presence::Up).await?;
+            assert_eq!(is_readable().await, Some(hang == Hang::Writes));
+            drive_of_a(&stage).set_hang(None);
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn a_disk_that_has_recovered_between_two_attempts_to_open_it_is_tried_again() {
     holds(async |stage| {
         let value = leave_the_last_copy_on_a_failing_drive(&stage).await?;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
+use cairn_bench::history::Condition;
 use cairn_cluster::Operation;
 use cairn_map::{NodeId, Presence};
 use cairn_sim::cluster::machinery::Hang;
@@ -214,5 +215,36 @@ fn a_maintenance_ends_though_the_controller_is_cut_off_from_its_peers() {
         until("it has ended", || world.map().maintenance_until_ms(controller).is_none()).await?;
         assert!((ms(7900)..ms(11_000)).contains(&(now() - began)));
         Ok(())
+    });
+}
+
+#[test]
+fn a_start_that_has_failed_does_not_land_after_an_end() {
+    holds(async |stage| {
+        let delayed = stage.hold_change(WRITER, "StartMaintenance");
+        stage.operate(WRITER, Operation::StartMaintenance(vec![C], A_DAY)).await.unwrap_err();
+        stage.order(Operation::EndMaintenance(vec![C])).await?;
+        delayed.release();
+        sleep(ms(1000)).await;
+        assert_eq!(stage.map().maintenance_until_ms(C), None);
+        Ok(())
+    });
+}
+
+/// C has its vote back, but has yet to compare the partition with A.
+#[test]
+#[should_panic(expected = "all say: stuck since N.Ns: a conditional put gives Unavailable")]
+fn known_issue_a_node_is_safe_to_stop_before_a_restarted_peer_can_serve_conditions() {
+    holds(async |stage| {
+        let _slow = stage.hold(C, [A], "Compare");
+        stage.restart(C);
+        until("C serves", || !stage.machine(C).replicas().is_empty()).await?;
+        until_nothing(async || Some(risks(&stage, &[A]).await).filter(|it| !it.is_empty())).await?;
+        stage.machine(A).crash(Crash::Power);
+        until_nothing(async || {
+            let put = stage.client(WRITER).put_if("new", 100, Condition::Absent).await;
+            Some(format!("a conditional put gives {:?}", put.err()?))
+        })
+        .await
     });
 }

@@ -12,7 +12,7 @@ use crate::stage::*;
 const ALL: [NodeId; 5] = [A, B, C, WRITER, READER];
 
 /// The two nodes without disks join later, and so have the new release.
-fn old_release(layout: &mut Layout) {
+pub fn old_release(layout: &mut Layout) {
     layout.first_level = Level::FIRST;
 }
 
@@ -22,7 +22,7 @@ pub async fn restart_as(stage: &Stage, node: NodeId, level: Level) {
     stage.machine(node).start();
 }
 
-async fn upgrade(stage: &Stage, nodes: &[NodeId]) -> Played {
+pub async fn upgrade(stage: &Stage, nodes: &[NodeId]) -> Played {
     for &node in nodes {
         restart_as(stage, node, Level::LATEST).await;
         stage.until_whole().await?;

@@ -60,6 +60,30 @@ fn a_put_that_every_disk_loses_unrecorded_may_be_forgotten() {
     assert_eq!(needed(&counters), [Excuse::LostWithoutRecord]);
 }
 
+#[test]
+fn so_may_one_that_a_lone_machine_loses_in_a_restore_that_was_said_never_to_happen() {
+    for is_never_restored in [true, false] {
+        let counters = holds_with(
+            move |layout| layout.is_never_restored = is_never_restored,
+            async |stage| {
+                let put_and_leave = async {
+                    stage.put().await?;
+                    [B, C].into_iter().for_each(|node| stage.machine(node).crash(Crash::Power));
+                    Ok(())
+                };
+                undo(&stage, &[A], false, put_and_leave).await?;
+                sleep(ms(5000)).await;
+                stage.probe().await;
+                Ok(())
+            },
+        );
+        assert_eq!(
+            needed(&counters),
+            Vec::from_iter(is_never_restored.then_some(Excuse::FalseWord))
+        );
+    }
+}
+
 /// An autopsy cuts off the rotten batch, and so finds less than was noted. Its node does not.
 #[test]
 fn so_may_one_that_is_undone_by_backups_whose_last_batch_has_rotted() {

@@ -2,4 +2,5 @@
 
 pub mod excuses;
 pub mod planted_faults;
+mod records;
 pub mod rules;

@@ -28,7 +28,7 @@ fn as_in_production(layout: &mut Layout) {
 }
 
 /// The scene passes as it is, and fails with `words` once it is told to plant its fault.
-fn is_caught(words: &str, scene: impl AsyncFn(Stage, bool) -> Played + Copy + Sync + 'static) {
+pub fn is_caught(words: &str, scene: impl AsyncFn(Stage, bool) -> Played + Copy + Sync + 'static) {
     holds_with(as_in_production, async move |stage| scene(stage, false).await);
     let summary = play(as_in_production, async move |stage| scene(stage, true).await);
     let caught = summary.violations.iter().filter(|(_, Violation(it))| it.contains(words));

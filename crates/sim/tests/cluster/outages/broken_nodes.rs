@@ -2,14 +2,16 @@
 
 use std::rc::Rc;
 
+use cairn_bench::history::Condition;
 use cairn_cluster::{Diagnosis, Operation};
-use cairn_map::{Change, NodeId, Presence};
+use cairn_map::{Change, NodeId, Presence, Versioning};
 use cairn_sim::cluster::machinery::Hang;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{
     Ailment, Crash, Layout, World, ms, script, simulate_healing, until, until_nothing,
 };
 use cairn_sim::{Campaign, Run};
+use futures::future::join_all;
 
 use crate::stage::*;
 
@@ -36,9 +38,12 @@ async fn diagnose(world: &World) -> Diagnosis {
 
 fn was_any_given_up(world: &World) -> bool {
     let changes = world.registry.revisions().into_iter().flat_map(|it| it.changes.to_vec());
-    changes
-        .into_iter()
-        .any(|it| matches!(it, Change::SetPresence { presence: Presence::GivenUp, .. }))
+    changes.into_iter().any(|it| {
+        matches!(
+            it,
+            Change::SetPresence { presence: Presence::GivenUp, .. } | Change::ReleaseDisk { .. }
+        )
+    })
 }
 
 /// It is whole without that node, and says what is wrong with it. Once mended, the node is used again.
@@ -212,4 +217,34 @@ fn random_runs_heal_around_a_fault_that_stays() {
     for path in ["healing at 85% full", "healing around a broken node", "disk-hangs"] {
         assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
     }
+}
+
+/// Clients each put a key of their own, and then replace it on a condition.
+fn put_conditionally_beside_a_hung_folder(has_versions: bool) {
+    let adjust = move |layout: &mut Layout| layout.has_versions = has_versions;
+    holds_with(adjust, async move |stage| {
+        let client = stage.client(WRITER);
+        if has_versions {
+            client.set_versioning(Versioning::Enabled).await.expect("all is well");
+        }
+        let _affliction = stage.afflict(C, Ailment::HungFolder);
+        let put_twice = async |n| {
+            let name = format!("new-{n}");
+            let first = client.put(&name, 100).await.expect("two members are well");
+            let second = client.put_if(&name, 100, Condition::Is(first.id)).await;
+            second.unwrap_or_else(|error| panic!("a conditional put gave {error:?}"));
+        };
+        join_all((0..20).map(put_twice)).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn without_versions_one_hung_state_dir_fails_no_conditional_put() {
+    put_conditionally_beside_a_hung_folder(false);
+}
+
+#[test]
+fn with_versions_one_hung_state_dir_fails_no_conditional_put() {
+    put_conditionally_beside_a_hung_folder(true);
 }

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use cairn_cluster::Operation;
+use cairn_map::registry::State;
 use cairn_map::{NodeId, Presence};
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::{now, sleep};
-use cairn_sim::cluster::{Ailment, Crash, Layout, ms, until};
+use cairn_sim::cluster::{Ailment, Crash, Layout, World, ms, until};
 
+use crate::recovery::forgotten_floors::{folders, go_back};
 use crate::stage::*;
 
 const REBUILD_AFTER: Duration = ms(20_000);
@@ -124,8 +126,7 @@ fn a_dead_node_is_given_up_on_time_though_no_controller_lasts_that_long() {
 }
 
 #[test]
-#[should_panic(expected = "all say: the dead node was never given up")]
-fn known_issue_a_controller_that_keeps_restarting_puts_off_a_rebuild() {
+fn a_controller_that_keeps_restarting_does_not_put_off_a_rebuild() {
     holds_with(with_rebuilds, async |stage| {
         stage.machine(C).crash(Crash::Power);
         for _ in 0..6 {
@@ -137,6 +138,51 @@ fn known_issue_a_controller_that_keeps_restarting_puts_off_a_rebuild() {
             machine.start();
         }
         assert!(stage.disk(C).is_gone(), "the dead node was never given up");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_peer_that_missed_the_return_of_a_node_does_not_have_it_given_up_early() {
+    holds_with(with_rebuilds, async |stage| {
+        let is = |presence| stage.disk(C).presence == presence;
+        let controller = || stage.registry.controller().filter(|&it| it != C);
+        let first_silence = stage.isolate(C);
+        until("it is silent", || is(Presence::Silent) && controller().is_some()).await?;
+        sleep(REBUILD_AFTER * 6 / 10).await;
+
+        let peer = if controller() == Some(WRITER) { READER } else { WRITER };
+        let pause = stage.isolate(peer);
+        drop(first_silence);
+        until("it is back", || is(Presence::Up)).await?;
+        let _second_silence = stage.isolate(C);
+        until("it is silent again", || is(Presence::Silent) && controller().is_some()).await?;
+        let since = now();
+        drop(pause);
+        stage.let_reports_pass().await;
+        stage.restart(controller().expect("there is one"));
+        until("it is given up", || is(Presence::GivenUp)).await?;
+        assert!(now() - since > REBUILD_AFTER * 8 / 10, "two silences were added up");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_is_cut_off_advises_giving_up_no_healthy_peer() {
+    holds(async |stage| {
+        let troubles = async || {
+            let said = stage.machine(A).perform(async |host| host.troubles().await).await;
+            said.expect("it runs").concat()
+        };
+        for cut in [World::isolate, |world: &World, node| world.cut(node, [B, C, WRITER, READER])] {
+            let _cut = cut(&stage, A);
+            until("it is missed", || stage.disk(A).presence == Presence::Silent).await?;
+            let said = troubles().await;
+            assert!(said.contains("does not answer") && !said.contains("give-up"), "{said}");
+        }
+        stage.machine(C).crash(Crash::Power);
+        until("the dead one is missed", || stage.disk(C).presence == Presence::Silent).await?;
+        assert!(troubles().await.contains("give-up"));
         Ok(())
     });
 }
@@ -166,6 +212,39 @@ fn a_controller_does_not_resign_because_its_peers_are_dead() {
             sleep(ms(200)).await;
             assert_eq!(stage.registry.controller(), Some(controller));
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_idle_node_that_reaches_only_the_registry_is_given_up() {
+    holds_with(with_rebuilds, async |stage| {
+        stage.add_newcomer().await?;
+        stage.until_whole().await?;
+        sleep(REBUILD_AFTER).await;
+        let idle = if stage.registry.controller() == Some(C) { B } else { C };
+        let _severed = stage.afflict(idle, Ailment::Severed);
+        sleep(REBUILD_AFTER * 3).await;
+        assert!(stage.disk(idle).is_gone(), "it was never given up");
+        assert_eq!(stage.map().disks().filter(|it| it.is_gone()).count(), 1);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_rebuild_of_the_registry_brings_back_no_maintenance_that_has_ended() {
+    holds_with(with_rebuilds, async |stage| {
+        stage.order(Operation::StartMaintenance(vec![C], REBUILD_AFTER * 1000)).await?;
+        stage.client(WRITER).find_or_create_bucket("albums").await.expect("all is well");
+        let folders = folders(&stage).await;
+        stage.order(Operation::EndMaintenance(vec![C])).await?;
+        go_back(&stage, State::default(), &folders);
+        stage.machines().iter().for_each(|machine| machine.start());
+        stage.order(REBUILD).await?;
+        sleep(ms(5000)).await;
+        stage.machine(C).crash(Crash::Power);
+        sleep(REBUILD_AFTER * 2).await;
+        assert!(stage.disk(C).is_gone(), "the dead node was never given up");
         Ok(())
     });
 }

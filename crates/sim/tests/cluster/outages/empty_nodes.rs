@@ -1,10 +1,12 @@
 //! Nodes that hold nothing are in the map, and count when most nodes must answer.
 
+use std::rc::Rc;
+
 use cairn_cluster::{Error, Operation};
 use cairn_disk::Faults;
 use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Layout, ms, script, until};
+use cairn_sim::cluster::{Crash, Layout, World, ms, script, until};
 
 use crate::stage::*;
 
@@ -81,25 +83,44 @@ fn it_does_not_stand_in_for_a_node_that_has_a_catalog() {
     });
 }
 
-#[test]
-#[should_panic(expected = "all say: the first nodes do not serve")]
-fn known_issue_first_nodes_that_are_half_of_those_listed_do_not_serve() {
+/// Plays `scene` from the birth of a cluster that lists six nodes, and may begin with three.
+fn holds_with_half_as_first_nodes(
+    scene: impl AsyncFn(Rc<World>) -> Played + Copy + Sync + 'static,
+) {
     let layout = || {
         let mut layout = Layout { from_birth: true, ..Layout::plain(6) };
         layout.upkeep.first_nodes = 3;
         layout
     };
-    let summary = campaign(4).run(|run| {
-        let played = script(run, layout, async |world| {
-            let late = [4, 5, 6].map(|id| world.machine(NodeId(id)));
-            late.iter().for_each(|it| it.crash(Crash::Power));
-            sleep(ms(30_000)).await;
-            let put = world.client(A).put(KEY, 100).await;
-            assert!(put.is_ok(), "the first nodes do not serve: {put:?}");
-            late.iter().for_each(|it| it.start());
-            Ok(())
-        });
-        played.map(|passed| passed.counters)
-    });
+    let summary = campaign(4).run(|run| script(run, layout, scene).map(|passed| passed.counters));
     summary.expect_no_violation();
+}
+
+#[test]
+fn first_nodes_that_are_half_of_those_listed_serve() {
+    holds_with_half_as_first_nodes(async |world| {
+        let late = [4, 5, 6].map(|id| world.machine(NodeId(id)));
+        late.iter().for_each(|it| it.crash(Crash::Power));
+        sleep(ms(30_000)).await;
+        let put = world.client(A).put(KEY, 100).await;
+        assert!(put.is_ok(), "the first nodes do not serve: {put:?}");
+        late.iter().for_each(|it| it.start());
+        until("all have disks", || world.map().disks().count() == 6).await?;
+        assert!(!world.map().is_majority(|it| it <= C), "the late ones do not count");
+        Ok(())
+    });
+}
+
+/// They see just the same if the first half has served, and the registry was then turned back.
+#[test]
+fn the_second_half_of_the_listed_nodes_does_not_begin_a_cluster() {
+    holds_with_half_as_first_nodes(async |world| {
+        [A, B, C].iter().for_each(|&it| world.machine(it).crash(Crash::Power));
+        sleep(ms(30_000)).await;
+        assert_eq!(world.map().partition_count(), 0, "the second half has begun a cluster");
+        world.machine(C).start();
+        until("it begins", || world.map().partition_count() > 0).await?;
+        [A, B].iter().for_each(|&it| world.machine(it).start());
+        Ok(())
+    });
 }

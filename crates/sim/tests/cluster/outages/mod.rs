@@ -9,4 +9,6 @@ pub mod no_majority;
 pub mod power_cuts;
 pub mod readiness;
 pub mod severed;
+mod waiting_clients;
+mod waiting_copies;
 pub mod waiting_requests;

@@ -300,8 +300,19 @@ fn a_drain_that_waits_for_a_majority_loses_nothing_if_a_disk_is_destroyed_meanwh
 }
 
 #[test]
-#[should_panic(expected = "all say: three disks have the key, and a get gives Err(Unavailable)")]
-fn known_issue_a_move_that_is_not_ratified_gives_errors_with_one_member_away() {
+#[should_panic(expected = "all say: three disks are there, and a put gives Err(Unavailable)")]
+fn known_issue_a_move_that_is_not_ratified_fails_writes_with_one_member_away() {
+    holds(async |stage| {
+        let _unratified = end_a_move_unratified(&stage).await?;
+        stage.machine(A).crash(Crash::Power);
+        let put = stage.client(WRITER).put(KEY, 100).await;
+        assert!(put.is_ok(), "three disks are there, and a put gives {put:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_move_that_is_not_ratified_leaves_a_new_key_readable_with_one_member_away() {
     holds(async |stage| {
         stage.add_newcomer().await?;
         let rounds = stage.hold_rounds(D);
@@ -314,6 +325,19 @@ fn known_issue_a_move_that_is_not_ratified_gives_errors_with_one_member_away() {
         let get = stage.client(READER).get(KEY).await;
         assert!(get.is_ok(), "three disks have the key, and a get gives {get:?}");
         vows.release();
+        Ok(())
+    });
+}
+
+/// The member that is left of the two that stayed answers alone.
+#[test]
+fn a_move_that_is_not_ratified_leaves_settled_keys_readable_with_one_member_away() {
+    holds(async |stage| {
+        sleep(stage.layout.upkeep.seal_every * 2).await;
+        let _unratified = end_a_move_unratified(&stage).await?;
+        stage.machine(A).crash(Crash::Power);
+        assert!(stage.client(READER).get(KEY).await.is_ok_and(|it| it.is_some()));
+        assert!(stage.map().has_probation(PARTITION));
         Ok(())
     });
 }

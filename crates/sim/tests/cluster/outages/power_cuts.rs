@@ -53,10 +53,21 @@ fn every_move_ends_when_nodes_return_in_time() {
 }
 
 #[test]
+fn puts_go_on_after_a_node_returns_to_a_well_filled_cluster() {
+    put_after_a_return(85, 4, 3);
+}
+
+/// The rebuild fits, so it ends, and leaves the others less room than the cluster has.
+#[test]
 #[should_panic(expected = "the cluster has room")]
-fn known_issue_puts_are_refused_after_a_node_returns_to_a_well_filled_cluster() {
-    let scene = async |world: Rc<World>| {
-        world.fill(85).await?;
+fn known_issue_puts_are_refused_after_a_node_returns_whose_rebuild_has_ended() {
+    put_after_a_return(75, 9, 1);
+}
+
+/// The cluster is `percent` full, and gets `more` before any seat has moved back.
+fn put_after_a_return(percent: u64, more: u64, seeds: u64) {
+    let scene = async move |world: Rc<World>| {
+        world.fill(percent).await?;
         let late = world.machines().remove(5);
         let id = late.id;
         late.crash(Crash::Power);
@@ -67,8 +78,8 @@ fn known_issue_puts_are_refused_after_a_node_returns_to_a_well_filled_cluster() 
             .hold(move |it: &Message| it.from == id && (it.text)().starts_with("Open"));
         late.start();
         world.until_whole().await?;
-        // Another 4% of the capacity, which is no trouble where no node has been away.
-        for number in 0..world.names().len() * 4 / 85 {
+        // That is no trouble where no node has been away.
+        for number in 0..world.names().len() as u64 * more / percent {
             let put =
                 world.client(world.machines()[0].id).put(&format!("new {number}"), 3000).await;
             assert!(put != Err(Error::Full), "the cluster has room: {:?}", world.fills());
@@ -76,5 +87,7 @@ fn known_issue_puts_are_refused_after_a_node_returns_to_a_well_filled_cluster() 
         drop(copies);
         Ok(())
     };
-    campaign(1).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
+    campaign(seeds)
+        .run(|run| script(run, layout, scene).map(|it| it.counters))
+        .expect_no_violation();
 }

@@ -72,3 +72,17 @@ fn a_node_stays_ready_while_one_peer_or_the_registry_comes_and_goes() {
         Ok(())
     });
 }
+
+#[test]
+fn a_node_is_not_ready_until_it_may_use_its_buckets_and_keys() {
+    holds(async |stage| {
+        let _unconfirmed = stage.hold(READER, [A, B, C], "SyncCatalog");
+        let (cut, reader) = (stage.cut(READER, [REGISTRY]), stage.machine(READER));
+        let watch = reader.perform(async |host| Readiness::watch(&host, MAX_CLOCK_ERROR));
+        let readiness = watch.await.expect("it runs");
+        until("it has checked", || readiness.verdict() != Err(Unready::NoQuorum)).await?;
+        assert_eq!(readiness.verdict(), Err(Unready::UnconfirmedCatalog));
+        drop(cut);
+        until("the registry stands in", || readiness.verdict().is_ok()).await
+    });
+}

@@ -33,8 +33,11 @@ fn after_a_seal_conditional_writes_can_do_without_a_member_again() {
         sleep(world.layout.upkeep.seal_every * 3).await;
         let seal = world.map().partition(PARTITION).expect("it is placed").seal;
         let _away = world.isolate(C);
-        let written = world.client(A).put_if("new", 100, Condition::Absent).await;
-        assert!(written.is_ok(), "only one node is away, and a conditional put gives {written:?}");
+        // The second is among those that the table has dropped.
+        for name in ["new", "0-0"] {
+            let written = world.client(A).put_if(name, 100, Condition::Absent).await;
+            assert!(written.is_ok(), "one node is away, and a conditional put gives {written:?}");
+        }
         assert!(seal.0 > 0, "the table did not overflow");
         Ok(())
     };

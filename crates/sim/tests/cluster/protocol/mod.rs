@@ -11,5 +11,7 @@ pub mod horizon;
 pub mod joiners;
 pub mod late_news;
 pub mod listings;
-pub mod stranded_bodies;
+pub mod rolling_restarts;
+mod stranded_bodies;
 pub mod tagged_objects;
+mod unfinished_puts;

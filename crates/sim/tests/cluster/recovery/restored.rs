@@ -5,28 +5,41 @@ use cairn_map::registry::{Call, Position, Snapshot, State};
 use cairn_map::{Epoch, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::{Hold, REGISTRY};
+use cairn_sim::cluster::machinery::{Hold, REGISTRY, SimRegistry};
 use cairn_sim::cluster::{Crash, Files, Machine, WINDOW_BYTES, ms, simulate_fork, until};
 
 use crate::stage::*;
 
+async fn lose_the_record_that_c_is_behind(
+    stage: Stage,
+    restore: fn(&SimRegistry, State),
+) -> Played {
+    stage.let_reports_pass().await;
+    let away = [C, READER].map(|node| stage.isolate(node));
+    // The nodes save the map for this change, and then not for a while.
+    stage.operate(WRITER, Operation::GiveUp(vec![stage.disk(C).id])).await.ok();
+    sleep(ms(50)).await;
+    let backup = stage.registry.backup();
+    stage.put().await?;
+
+    stage.restart(WRITER);
+    stage.wipe_a_and_b();
+    restore(&stage.registry, backup);
+    drop(away);
+    stage.probe().await;
+    Ok(())
+}
+
 #[test]
 fn a_survivor_is_not_promoted_because_its_behind_record_was_lost_with_the_registry() {
-    holds_thanks_to(Rule::Vows, async |stage| {
-        stage.let_reports_pass().await;
-        let away = [C, READER].map(|node| stage.isolate(node));
-        // The nodes save the map for this change, and then not for a while.
-        stage.operate(WRITER, Operation::GiveUp(vec![stage.disk(C).id])).await.ok();
-        sleep(ms(50)).await;
-        let backup = stage.registry.backup();
-        stage.put().await?;
+    holds(async |stage| lose_the_record_that_c_is_behind(stage, SimRegistry::restore).await);
+}
 
-        stage.restart(WRITER);
-        stage.wipe_a_and_b();
-        stage.registry.restore(backup);
-        drop(away);
-        stage.probe().await;
-        Ok(())
+/// Nothing shows a restart then, so only the vows can tell.
+#[test]
+fn nor_is_it_if_the_registry_went_back_with_its_memory() {
+    holds_thanks_to(Rule::Vows, async |stage| {
+        lose_the_record_that_c_is_behind(stage, SimRegistry::turn_back).await
     });
 }
 

@@ -9,6 +9,7 @@ use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::trace;
 use cairn_sim::cluster::{Crash, Files, Layout, ms, until};
 
+use crate::hand_over::old_copies::delete_without_trace;
 use crate::stage::*;
 
 /// What becomes of the nodes' folders in a restore. Unless they are kept, the registry is lost too.
@@ -177,4 +178,37 @@ fn a_partition_that_is_in_no_image_gives_errors_after_a_restore() {
 #[test]
 fn members_that_have_left_a_partition_do_not_answer_for_its_lost_keys() {
     restore_what_lacks_a_partition(Folders::Older);
+}
+
+/// [`KEY`] is deleted after A's image, and before those of B and C. D has no seat.
+fn restore_a_backup_with_a_delete(is_d_last: bool) {
+    holds(async move |stage| {
+        stage.add_newcomer().await?;
+        let mut backup = Backup::begin(&stage).await?;
+        backup.add(&stage, (!is_d_last).then_some(D.0).into_iter().chain([A.0])).await?;
+        delete_without_trace(&stage).await?;
+        backup.add(&stage, [B.0, C.0]).await?;
+        stage.raise_the_floor().await?;
+        backup.add(&stage, is_d_last.then_some(D.0)).await?;
+        backup.restore(&stage, Folders::Restored).await?;
+        sleep(ms(10_000)).await;
+        stage.order(Operation::AcceptSurvivors).await?;
+        stage.until_whole().await?;
+        let found = stage.client(READER).get(KEY).await;
+        assert!(!matches!(found, Ok(Some(_))), "the deleted value is back");
+        assert!(found != Err(cairn_cluster::Error::PossiblyStale), "the delete is disputed");
+        assert_eq!(found, Ok(None));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_delete_during_a_backup_holds_if_the_last_image_is_of_one_of_its_members() {
+    restore_a_backup_with_a_delete(false);
+}
+
+#[test]
+#[should_panic(expected = "all say: the delete is disputed")]
+fn known_issue_a_delete_during_a_backup_is_disputed_if_the_last_image_is_of_another_node() {
+    restore_a_backup_with_a_delete(true);
 }

@@ -727,8 +727,8 @@ pub async fn put_notes_back(stage: &Stage, node: NodeId, landmark: Landmark) {
     put_back.await.expect("it runs").expect("its disk is well");
 }
 
-/// The registry is lost during the upgrade, and every disk has a put from after its last note.
-async fn rebuild_from_disks_of_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
+/// Every disk has a put from after its last note.
+async fn crash_under_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
     let landmark = stage.registry.backup().head().expect("it has a log").into();
     pass_epochs(stage, 50);
     stage.raise_the_floor().await?;
@@ -740,6 +740,12 @@ async fn rebuild_from_disks_of_an_earlier_release(stage: &Stage) -> Result<Value
         forget_timeline(stage, node).await;
     }
     drop(quiet);
+    Ok(last)
+}
+
+/// The registry is then lost during the upgrade.
+async fn rebuild_from_disks_of_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
+    let last = crash_under_an_earlier_release(stage).await?;
     stage.registry.restore(State::default());
     start(stage, [A, B, C]);
     stage.order(REBUILD).await?;
@@ -778,12 +784,18 @@ fn diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_wa
 
 /// An earlier release noted no epoch for a put that reached every member, so A's notes are put back to
 /// before it. The restored registry then uses the put's epoch again, and is never rebuilt.
-async fn put_again_while_a_has_no_timeline(stage: &Stage) -> Result<Value, Violation> {
+/// The clock of the first put's node is `ahead_ms`.
+async fn put_again_while_a_has_no_timeline(
+    stage: &Stage,
+    ahead_ms: i64,
+) -> Result<Value, Violation> {
     let backup = Backup::with_drives_of(stage, &[B, C]).await;
     let landmark = backup.registry.head().expect("it has a log").into();
     pass_epochs(stage, 50);
     stage.raise_the_floor().await?;
+    stage.set_wall_error_ms(WRITER, ahead_ms);
     stage.put().await?;
+    stage.set_wall_error_ms(WRITER, 0);
     let quiet = stage.isolate(A);
     sleep(ms(1000)).await;
     put_notes_back(stage, A, landmark).await;
@@ -802,7 +814,7 @@ async fn put_again_while_a_has_no_timeline(stage: &Stage) -> Result<Value, Viola
 #[test]
 fn a_disk_with_no_timeline_undoes_no_put_if_the_registry_went_back_with_its_memory() {
     holds_uncached(async |stage| {
-        let later = put_again_while_a_has_no_timeline(&stage).await?;
+        let later = put_again_while_a_has_no_timeline(&stage, 0).await?;
         let before = exported(&stage, A);
         stage.machine(A).start();
         expect_to_stay(&stage, later).await?;
@@ -814,15 +826,54 @@ fn a_disk_with_no_timeline_undoes_no_put_if_the_registry_went_back_with_its_memo
 }
 
 #[test]
-#[should_panic(expected = "all say: the cluster went back on a later put")]
-fn known_issue_a_disk_with_no_timeline_undoes_a_put_if_it_opens_while_its_peers_are_away() {
+fn a_disk_with_no_timeline_undoes_no_put_if_it_opens_while_its_peers_are_away() {
     holds_uncached(async |stage| {
-        let later = put_again_while_a_has_no_timeline(&stage).await?;
+        let later = put_again_while_a_has_no_timeline(&stage, 0).await?;
         let apart = stage.cut(A, [B, C]);
         stage.machine(A).start();
-        until("A serves", || serves(&stage, A)).await?;
+        until("A serves or waits", || serves(&stage, A) || trace::counted("peers-awaited") > 0)
+            .await?;
         drop(apart);
+        expect_to_stay(&stage, later).await?;
+        expect_divergence(&stage, &[A]).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: the cluster went back on a later put")]
+fn known_issue_a_disk_with_no_timeline_undoes_a_put_if_its_own_came_from_a_clock_that_was_ahead() {
+    holds_uncached(async |stage| {
+        let later = put_again_while_a_has_no_timeline(&stage, 600_000).await?;
+        stage.machine(A).start();
         expect_to_stay(&stage, later).await
+    });
+}
+
+/// Nothing is restored.
+async fn start_one_disk_of_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
+    let last = crash_under_an_earlier_release(stage).await?;
+    stage.machine(A).start();
+    until("A waits", || trace::counted("peers-awaited") > 0).await?;
+    Ok(last)
+}
+
+#[test]
+fn two_disks_with_no_timeline_answer_each_other_and_open_without_the_third() {
+    holds_uncached(async |stage| {
+        let last = start_one_disk_of_an_earlier_release(&stage).await?;
+        stage.machine(B).start();
+        until("both serve", || serves(&stage, A) && serves(&stage, B)).await?;
+        stage.machine(C).start();
+        expect_service(&stage, last).await
+    });
+}
+
+#[test]
+fn a_disk_with_no_timeline_opens_once_its_peers_are_declared_lost() {
+    holds_uncached(async |stage| {
+        start_one_disk_of_an_earlier_release(&stage).await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(B).id, stage.disk(C).id])).await?;
+        until("A serves", || serves(&stage, A)).await
     });
 }
 

@@ -204,6 +204,65 @@ fn a_restored_member_disputes_its_failed_put_if_the_only_voter_is_behind() {
     });
 }
 
+/// A returns with a failed put when C and D have been rolled back and B is behind, and an operator
+/// then accepts those three.
+async fn hand_over_to_survivors(
+    stage: &Stage,
+    is_in_doubt_by_then: bool,
+    claim: impl AsyncFn(&Stage) -> Current,
+) -> Result<Current, cairn_sim::Violation> {
+    stage.add_newcomer().await?;
+    drop(stage.fail_put([B, C]).await);
+    let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
+    stage.give_up(A).await?;
+    until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+    let before = claim(stage).await;
+    let images = [C, D].map(|node| (node, stage.snapshot(node)));
+    let mut no_rounds = Vec::from([B, C, D].map(|node| stage.hold_rounds(node)));
+    leave_b_behind(stage).await;
+    stage.let_reports_pass().await;
+    images.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+    until("a doubt is due", || stage.map().is_bound_for_doubt(PARTITION)).await?;
+    let is_in_doubt = || stage.map().doubted().next().is_some();
+    if is_in_doubt_by_then {
+        no_rounds.drain(..).for_each(|it| it.release());
+        until("it is in doubt", is_in_doubt).await?;
+    }
+    drop(away);
+    sleep(ms(3000)).await;
+    no_rounds.into_iter().for_each(|it| it.release());
+    until("it is in doubt", is_in_doubt).await?;
+    stage.order(Operation::AcceptSurvivors).await?;
+    stage.probe().await;
+    Ok(before)
+}
+
+#[test]
+#[should_panic(expected = "is not linearizable, at N")]
+fn known_issue_a_failed_put_over_a_conditional_one_is_disputed_if_a_doubt_is_due() {
+    holds_once_enabled(async |stage| {
+        let before = hand_over_to_survivors(&stage, false, put_conditionally).await?;
+        settle_the_dispute(&stage, before).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "is not linearizable, at N")]
+fn known_issue_a_failed_put_whose_retry_has_been_erased_is_disputed_if_a_doubt_is_due() {
+    holds_once_enabled(async |stage| {
+        let before = hand_over_to_survivors(&stage, false, retry_and_erase).await?;
+        settle_the_dispute(&stage, before).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "is not linearizable, at N")]
+fn known_issue_a_failed_put_that_is_handed_over_in_a_doubt_covers_a_conditional_one() {
+    holds_once_enabled(async |stage| {
+        hand_over_to_survivors(&stage, true, put_conditionally).await.map(drop)
+    });
+}
+
 /// A is lost with a failed put, which `claim` passes over. It is next heard in a roll call.
 async fn hand_over_in_a_roll_call(stage: &Stage, claim: impl AsyncFn(&Stage) -> Current) -> Played {
     stage.add_newcomer().await?;

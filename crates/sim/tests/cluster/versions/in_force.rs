@@ -98,6 +98,24 @@ fn a_revocation_is_not_acknowledged_while_a_partition_could_still_serve_the_key(
 }
 
 #[test]
+fn an_import_that_has_failed_does_not_land_after_a_revocation_found_no_such_key() {
+    holds(async |stage| {
+        let delayed = stage.hold_change(WRITER, "ImportAccessKey");
+        let import = Change::ImportAccessKey(AccessKey { id: ID.into(), ..Default::default() });
+        let machine = stage.machine(WRITER);
+        let made = machine.perform(async |host| host.restore_guard().reshape(import).await);
+        assert!(made.await.expect("it runs").is_err());
+        let no_such_key = RightsError::Unmade(cairn_map::Refusal::NoSuchAccessKey.into());
+        assert_eq!(stage.revoke().await, Err(no_such_key));
+        delayed.release();
+        sleep(ms(1000)).await;
+        assert!(stage.map().access_key(ID).is_none(), "the key works after all");
+        assert_eq!(stage.map().maintenance().count(), 0);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_node_that_a_quorum_has_answered_knows_of_every_revocation() {
     holds(async |stage| {
         stage.make_a_key().await?;

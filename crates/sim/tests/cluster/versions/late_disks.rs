@@ -1,5 +1,6 @@
 //! A disk turns up with versions that the members have never had, or have lost.
 
+use cairn_bench::history::Condition;
 use cairn_cluster::Operation;
 use cairn_disk::Image;
 use cairn_sim::Violation;
@@ -46,6 +47,26 @@ fn a_version_that_was_given_up_is_not_taken_for_a_failed_put_because_another_was
             stage.erase(id).await;
         }
         stage.until_current(Ok(None)).await
+    });
+}
+
+#[test]
+fn a_version_that_was_given_up_stays_beneath_a_later_conditional_put_even_if_it_is_kept() {
+    holds_above_the_floor(async |stage: &Stage| {
+        let lost = stage.add().await;
+        let image = give_everything_up(stage).await?;
+        let later = stage.client(READER).put_if(KEY, 300, Condition::Absent).await;
+        let later = Ok(Some(later.expect("all is well")));
+        plug_in(stage, image).await?;
+        assert_eq!(stage.current().await, later, "a disputed version hides it");
+        let (register, reader) =
+            (key::register(&stage.store_key(KEY), lost.id), stage.machine(READER));
+        let keep =
+            reader.perform(async move |host| host.coordinator().keep_disputed(&register).await);
+        assert_eq!(keep.await, Some(Ok(true)));
+        assert_eq!(stage.current().await, later, "a kept version covers it");
+        assert_eq!(stage.by_id(lost.id).await, Ok(Some(lost.value)));
+        Ok(())
     });
 }
 

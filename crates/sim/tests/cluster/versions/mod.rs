@@ -11,6 +11,7 @@ mod order;
 mod reads;
 mod room;
 mod seeds;
+mod slow_drives;
 
 use cairn_cluster::{Address, Error, VersionId, key};
 use cairn_map::{NodeId, Rule, Versioning};

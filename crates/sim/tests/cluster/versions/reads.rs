@@ -157,25 +157,41 @@ fn a_later_page_does_not_call_an_old_null_version_the_latest_because_a_new_one_i
     });
 }
 
-#[test]
-fn on_hard_disks_a_get_does_not_wait_for_the_flush_of_a_newer_version() {
+fn get_beside_the_flush_of_a_newer_version(is_beneath_a_tombstone: bool) {
     let on_hard_disks = |layout: &mut Layout| {
         with_versions(layout);
         // A read of the bytes would queue behind the flush.
         layout.config.cache_bytes = 1 << 16;
         (layout.timing, layout.store.rotational) = (Timing::Hdd, true);
     };
-    let scene = async |stage: Stage| {
+    let scene = async move |stage: Stage| {
         let current = stage.add().await;
+        if is_beneath_a_tombstone {
+            stage.erase(stage.add().await.id).await;
+        }
         sleep(ms(1000)).await;
         for node in [A, B, C] {
             stage.machine(node).drives()[0].stick_flushes(ms(900));
         }
         let put = stage.client(WRITER).put(KEY, 100);
         sleep(ms(100)).await;
-        assert_eq!(stage.current().await, Ok(Some(current.value)));
-        assert_eq!(stage.requests_in_flight(), 1, "the put has been flushed");
-        stage.until_current(put.await.map(Some)).await
+        let found = stage.current().await.expect("all is well");
+        let is_unflushed = stage.requests_in_flight() == 1;
+        let put = put.await;
+        assert!(found == Some(current.value) || found.map(Ok) == Some(put), "it found {found:?}");
+        assert!(found == Some(current.value) && is_unflushed, "the get waited for the flush");
+        stage.until_current(put.map(Some)).await
     };
     holds_with(on_hard_disks, enabled(scene));
+}
+
+#[test]
+fn on_hard_disks_a_get_does_not_wait_for_the_flush_of_a_newer_version() {
+    get_beside_the_flush_of_a_newer_version(false);
+}
+
+#[test]
+#[should_panic(expected = "all say: the get waited for the flush")]
+fn known_issue_a_get_beneath_a_deleted_version_waits_for_the_flush_of_a_newer_one() {
+    get_beside_the_flush_of_a_newer_version(true);
 }

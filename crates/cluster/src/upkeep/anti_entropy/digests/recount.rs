@@ -47,6 +47,7 @@ impl Observer for Recount {
         if tally.is_detached {
             return;
         }
+        tally.marker_bytes = fresh.marker_bytes;
         let ids = fresh.partitions.keys().chain(tally.partitions.keys()).copied();
         let wrong = BTreeSet::from_iter(
             ids.filter(|id| fresh.partitions.get(id) != tally.partitions.get(id)),

@@ -13,7 +13,7 @@ use crate::message::Digest;
 
 /// Digests that were saved under another are worked out afresh. Raise the first number with any change
 /// to [`SavedDigests`], or to how a key's partition, slice, digest or usage is found.
-const FORMAT: [u8; 2] = [3, Kind::ALL.len() as u8];
+const FORMAT: [u8; 2] = [4, Kind::ALL.len() as u8];
 /// The store is locked while they are copied.
 const MAX_DAMAGED_KEYS: usize = 4096;
 
@@ -22,6 +22,7 @@ struct SavedDigests {
     partitioner: Partitioner,
     partitions: Vec<SavedPartition>,
     damaged: BTreeSet<Key>,
+    marker_bytes: BTreeMap<BucketId, u64>,
 }
 
 /// Empty slices are left out.
@@ -77,8 +78,9 @@ impl Table {
             Vec::from_iter(tally.partitions.iter().map(|(&id, it)| SavedPartition::of(id, it)));
         partitions.sort_by_key(|it| it.id);
         let (partitioner, damaged) = (self.partitioner, tally.damaged.clone());
-        postcard::to_extend(&SavedDigests { partitioner, partitions, damaged }, FORMAT.to_vec())
-            .ok()
+        let marker_bytes = tally.marker_bytes.clone();
+        let saved = SavedDigests { partitioner, partitions, damaged, marker_bytes };
+        postcard::to_extend(&saved, FORMAT.to_vec()).ok()
     }
 
     /// Fills an empty table, unless what was saved is for other partitions.
@@ -87,7 +89,7 @@ impl Table {
         (saved.partitioner == self.partitioner).then_some(())?;
         tracing::debug!(path = "digests-restored");
         let mut tally = self.tally.lock();
-        tally.damaged = saved.damaged;
+        (tally.damaged, tally.marker_bytes) = (saved.damaged, saved.marker_bytes);
         for partition in saved.partitions {
             tally.entries += partition.entries;
             tally.partitions.insert(partition.id, partition.into_summary());

@@ -89,7 +89,7 @@ impl DiskOpener<'_> {
 
     /// An open store may raise its flush count by itself, and so hide that it is old. This is
     /// therefore remembered at once, whether or not the registry can be told.
-    async fn remember_as_old(&self, disk: DiskId) {
+    pub(super) async fn remember_as_old(&self, disk: DiskId) {
         let unknown = DiskReport { disk, ..DiskReport::default() };
         self.host.ledger.lock().entry(disk).or_insert(unknown).flush_count = u64::MAX;
         self.host.archive_flush_counts().await.ok();
@@ -121,6 +121,15 @@ impl DiskOpener<'_> {
                 (is_changed && map.may_readmit(disk)).then_some(Change::Readmit { disk, stamp })
             }
         };
+        // It would count as rolled back, and so could revive a bucket that was removed in its absence.
+        if matches!(change, Some(Change::Readmit { .. }))
+            && map.disk(disk).is_some_and(|it| !map.is_needed_back(it))
+        {
+            let catalog = Catalog::new(host.node.clone(), store.clone());
+            if unless_lost(catalog.has_removed_objects().await)? != Some(false) {
+                return Ok(host.node.map());
+            }
+        }
         if let Some(change) = change
             && store.audit().await.is_ok_and(|problems| problems.is_empty())
         {
@@ -153,20 +162,25 @@ impl DiskOpener<'_> {
         let (found, flush_count) = (stamp.count(), candidate.opened.flush_count);
         let mut opened_at = disk.opened_at;
         let catalog = Catalog::new(self.host.node.clone(), store.clone());
-        if is_old && map.obeys(Rule::OldDisks) {
+        let has_gone_back = is_old && map.obeys(Rule::OldDisks);
+        if has_gone_back {
             if !self.host.is_alone() {
                 self.remember_as_old(id).await;
                 self.await_being_alone().await?;
             }
             opened_at = self.record_roll_back(id, opened_at, found).await?;
-            match catalog.revive_reseated(stamp.raised_at).await {
-                Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
-                revived => revived?,
-            }
+        }
+        let stays = self.stays_with_removed_objects(id, (&store, &catalog), &stamp, has_gone_back);
+        if !Box::pin(stays).await? {
+            return self.retire(id, &store).await.map(Err);
+        }
+        if has_gone_back {
             self.host.reset_flush_count(id, flush_count).await.map_err(OpenFailure::Passing)?;
         }
         if is_old {
             stamp.skip_to(self.host.node.map().disk(id).map_or(0, |disk| disk.stamp));
+        } else {
+            Box::pin(self.note_missed_removals(id, &catalog, &stamp)).await?;
         }
 
         match heard::begin_noting(&store, &stamp, map).await {

@@ -11,12 +11,17 @@ use futures::future::try_join_all;
 
 use super::*;
 
-/// Small versions go after a day, and all after five. A large one lies beneath daily small ones.
+/// Small versions go after a day, and all after so many.
+async fn set_two_ages(stage: &Stage, days: u32) {
+    let filter = Filter { below_bytes: Some(150), ..Filter::default() };
+    let small = LifecycleRule { filter, current: None, ..trash_bin(1, 0) };
+    stage.set_rules([small, trash_bin(days, 0)]).await;
+}
+
+/// A large version lies beneath daily small ones.
 fn cover_a_large_version(overwrites: u32) {
     let scene = async move |stage: Stage| {
-        let filter = Filter { below_bytes: Some(150), ..Filter::default() };
-        let small = LifecycleRule { filter, current: None, ..trash_bin(1, 0) };
-        stage.set_rules([small, trash_bin(5, 0)]).await;
+        set_two_ages(&stage, 5).await;
         let large = stage.add().await;
         for day in 0..15 {
             if day < overwrites {
@@ -26,6 +31,8 @@ fn cover_a_large_version(overwrites: u32) {
         }
         let left = stage.listed().await.expect("all is well");
         assert!(!left.contains(&large.id), "a version is ten days overdue");
+        let held = stage.machine(stage.proposer().0).drives()[0].contents().autopsy();
+        assert!(!held.entries.keys().any(|it| it.starts_with(&key::local(b"covered/"))));
         Ok(())
     };
     holds_with(with_short_days, enabled(scene));
@@ -37,9 +44,30 @@ fn a_version_expires_by_the_longer_of_two_rules() {
 }
 
 #[test]
-#[should_panic(expected = "all say: a version is ten days overdue")]
-fn known_issue_a_version_outstays_its_rule_while_newer_ones_expire_sooner() {
+fn a_version_expires_by_its_rule_while_newer_ones_expire_sooner() {
     cover_a_large_version(15);
+}
+
+/// What was noted of its first time in the trash must not count.
+#[test]
+fn the_days_of_a_version_that_was_current_again_begin_anew() {
+    let scene = async move |stage: Stage| {
+        set_two_ages(&stage, 10).await;
+        let large = stage.add().await;
+        for _ in 0..2 {
+            for _ in 0..7 {
+                stage.put().await?;
+                sleep(DAY).await;
+            }
+            let mut left = stage.listed().await.expect("all is well");
+            assert_eq!(left.pop(), Some(large.id), "a version has expired early");
+            for id in left {
+                while stage.client(WRITER).delete_version(KEY, id).await.is_err() {}
+            }
+        }
+        demand(stage.current().await, Ok(Some(large.value)))
+    };
+    holds_with(with_short_days, enabled(scene));
 }
 
 /// Past the history, which knows of no expiry outside the usual bucket.
@@ -100,7 +128,54 @@ fn a_rule_that_is_set_before_another_buckets_pass_does_not_wait_for_it() {
 }
 
 #[test]
-#[should_panic(expected = "all say: a new rule has waited for a whole pass")]
-fn known_issue_a_new_rule_waits_for_another_buckets_whole_pass() {
+fn a_rule_that_is_set_during_another_buckets_pass_does_not_wait_for_it() {
     expire_beside_a_long_pass(false);
+}
+
+/// A version is to go after four days. Versioning is suspended, and its key is overwritten on so many days.
+fn overwrite_the_null_version_for(days: u32) {
+    let scene = async move |stage: Stage| {
+        let old = stage.add().await;
+        stage.client(WRITER).set_versioning(Versioning::Suspended).await.expect("all is well");
+        stage.set_rules([trash_bin(4, 0)]).await;
+        for day in 0..12 {
+            if day < days {
+                stage.put().await?;
+            }
+            sleep(DAY).await;
+        }
+        let left = stage.listed().await.expect("all is well");
+        assert!(!left.contains(&old.id), "a version has outstayed its rule");
+        Ok(())
+    };
+    holds_with(with_short_days, enabled(scene));
+}
+
+#[test]
+fn a_version_expires_beneath_a_null_version() {
+    overwrite_the_null_version_for(1);
+}
+
+/// The null version is there at every pass, and yet the version beneath is current for a moment each day.
+#[test]
+fn the_days_of_a_version_that_is_current_between_two_null_versions_begin_anew() {
+    let scene = async |stage: Stage| {
+        let old = stage.add().await;
+        stage.client(WRITER).set_versioning(Versioning::Suspended).await.expect("all is well");
+        stage.set_rules([trash_bin(4, 0)]).await;
+        for _ in 0..8 {
+            stage.put().await?;
+            sleep(DAY).await;
+            stage.erase(VersionId::Null).await;
+            demand(stage.current().await, Ok(Some(old.value)))?;
+        }
+        Ok(())
+    };
+    holds_with(with_short_days, enabled(scene));
+}
+
+#[test]
+#[should_panic(expected = "all say: a version has outstayed its rule")]
+fn known_issue_a_version_stays_beneath_a_null_version_that_keeps_being_replaced() {
+    overwrite_the_null_version_for(12);
 }

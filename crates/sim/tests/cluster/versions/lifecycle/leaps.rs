@@ -1,21 +1,29 @@
 //! The clocks leap, and nothing is destroyed for it: no object, no upload and no locked version.
 
 use cairn_cluster::{Bypass, LockChange, Protection, Retention};
-use cairn_map::RetentionMode;
+use cairn_map::registry::State;
+use cairn_map::{Change, Level, RetentionMode};
 use cairn_sim::cluster::machinery::SimRuntime;
 use cairn_sim::cluster::{Crash, Files};
 
 use super::*;
+use crate::buckets::catalogs::propose;
+use crate::recovery::forgotten_floors::{folders, go_back};
 
 /// Long enough for a restart.
-const LONG_DAY: Duration = ms(12_000);
-const YEAR_MS: i64 = 365 * 24 * 3_600_000;
+pub(super) const LONG_DAY: Duration = ms(12_000);
+pub(super) const YEAR_MS: i64 = 365 * 24 * 3_600_000;
 
-fn set_all_clocks(stage: &Stage, error_ms: i64) {
+pub(super) fn set_all_clocks(stage: &Stage, error_ms: i64) {
     stage.machines().iter().for_each(|it| stage.set_wall_error_ms(it.id, error_ms));
 }
 
-fn with_long_days(layout: &mut Layout) {
+pub(super) fn during_the_upgrade(layout: &mut Layout) {
+    with_long_days(layout);
+    layout.first_level = Level::BUCKET_TAGS;
+}
+
+pub(super) fn with_long_days(layout: &mut Layout) {
     with_versions(layout);
     layout.has_locks = true;
     (layout.config.lifecycle_day, layout.config.leap_wait) = (Day(LONG_DAY), LONG_DAY);
@@ -148,6 +156,12 @@ fn known_issue_a_leap_that_lasts_over_a_day_ends_a_lock() {
 /// All nodes restart into a leap. Only the `counting` one has kept its count, and it starts last.
 async fn a_lock_stays_without_counts(stage: Stage, counting: Option<NodeId>) -> Played {
     let (kept, _) = add_retained(&stage).await;
+    // The simulator's own bucket has no date, unlike any real one.
+    for (name, error_ms) in [("dated", 0), ("made-in-the-leap", YEAR_MS as u64)] {
+        let (name, created_ms) = (name.into(), SimRuntime::right_ms() + error_ms);
+        let access = Default::default();
+        propose(&stage, Change::CreateBucket { name, created_ms, grouping_depth: 0, access }).await;
+    }
     sleep(ms(2000)).await;
     stage.machines().iter().for_each(|it| it.crash(Crash::Power));
     for machine in stage.machines().iter().filter(|it| Some(it.id) != counting) {
@@ -163,15 +177,92 @@ async fn a_lock_stays_without_counts(stage: Stage, counting: Option<NodeId>) -> 
 }
 
 #[test]
+fn nodes_with_no_count_do_not_believe_a_leap_during_the_upgrade() {
+    holds_with(during_the_upgrade, enabled(async |it| a_lock_stays_without_counts(it, None).await));
+}
+
+#[test]
+fn a_node_that_is_upgraded_into_a_leap_waits_though_it_restarts_before_it_hears_a_clock() {
+    let scene = async |stage: Stage| {
+        let (kept, _) = add_retained(&stage).await;
+        for machine in stage.machines().iter() {
+            machine.crash(Crash::Power);
+            let files = machine.folder().files().without_time();
+            machine.folder().replace(files.last_written_at(SimRuntime::right_ms()));
+        }
+        let first = stage.machine(WRITER);
+        first.start();
+        stage.set_wall_error_ms(WRITER, YEAR_MS);
+        sleep(ms(3000)).await;
+        first.crash(Crash::Power);
+        let leapt_ms = SimRuntime::right_ms() + YEAR_MS as u64;
+        first.folder().replace(first.folder().files().last_written_at(leapt_ms));
+        stage.machines().iter().for_each(|it| it.start());
+        set_all_clocks(&stage, YEAR_MS);
+        sleep(ms(4000)).await;
+        is_still_locked(&stage, KEY, kept.id).await
+    };
+    holds_with(during_the_upgrade, enabled(scene));
+}
+
+/// The simulator's own bucket has no date, like one that was revived with none.
+#[test]
 #[should_panic(expected = "all say: a locked version is destroyed early")]
-fn known_issue_nodes_with_no_count_believe_a_leap() {
+fn known_issue_nodes_with_no_count_and_no_dated_bucket_believe_a_leap() {
+    let scene = async |stage: Stage| {
+        let (kept, _) = add_retained(&stage).await;
+        for machine in stage.machines().iter() {
+            machine.crash(Crash::Power);
+            machine.folder().replace(machine.folder().files().without_time());
+            machine.start();
+        }
+        set_all_clocks(&stage, YEAR_MS);
+        sleep(ms(4000)).await;
+        is_still_locked(&stage, KEY, kept.id).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+#[test]
+fn nodes_with_no_count_do_not_believe_a_leap() {
     holds_with(with_long_days, enabled(async |it| a_lock_stays_without_counts(it, None).await));
 }
 
 #[test]
-#[should_panic(expected = "all say: a locked version is destroyed early")]
-fn known_issue_nodes_with_no_count_overrule_one_that_has_a_count() {
+fn nodes_with_no_count_do_not_overrule_one_that_has_a_count() {
     let scene = async |stage| a_lock_stays_without_counts(stage, Some(WRITER)).await;
+    holds_with(with_long_days, enabled(scene));
+}
+
+/// Only the disks are left, and the nodes start into a leap. Folders with no count stand in for the
+/// drives' copies of the map, which may be older than the first bucket that has a date.
+async fn a_lock_outlasts_all_but_the_disks(stage: Stage, is_copy_older: bool) -> Played {
+    let (kept, _) = add_retained(&stage).await;
+    let older = folders(&stage).await;
+    let (name, created_ms, access) = ("dated".into(), SimRuntime::right_ms(), Default::default());
+    propose(&stage, Change::CreateBucket { name, created_ms, grouping_depth: 0, access }).await;
+    sleep(ms(2000)).await;
+    let copies = if is_copy_older { older } else { folders(&stage).await };
+    go_back(&stage, State::default(), &Vec::from_iter(copies.into_iter().map(Files::without_time)));
+    stage.machines().iter().for_each(|it| it.start());
+    set_all_clocks(&stage, YEAR_MS);
+    sleep(ms(2000)).await;
+    stage.order(REBUILD).await?;
+    stage.until_whole().await?;
+    assert!(stage.map().bucket_named("dated").is_some());
+    is_still_locked(&stage, KEY, kept.id).await
+}
+
+#[test]
+fn nodes_that_start_into_a_leap_with_only_their_disks_do_not_believe_it() {
+    let scene = async |stage| a_lock_outlasts_all_but_the_disks(stage, false).await;
+    holds_with(with_long_days, enabled(scene));
+}
+
+#[test]
+#[should_panic(expected = "all say: a locked version is destroyed early")]
+fn known_issue_nodes_believe_a_leap_if_they_start_from_a_copy_of_the_map_with_no_bucket() {
+    let scene = async |stage| a_lock_outlasts_all_but_the_disks(stage, true).await;
     holds_with(with_long_days, enabled(scene));
 }
 
@@ -188,26 +279,53 @@ async fn while_behind<T>(stage: &Stage, right: Option<NodeId>, write: impl Async
     written
 }
 
+/// A node with the `right` clock must refuse `write` during the leap, and take it once the clocks are
+/// back. With none, it is taken during the leap.
+async fn written_around_a_leap<T>(
+    stage: &Stage,
+    right: Option<NodeId>,
+    write: impl AsyncFn() -> Result<T, Error>,
+) -> T {
+    let retried = async || {
+        if right.is_some() {
+            assert_eq!(write().await.err(), Some(Error::Unavailable));
+            set_all_clocks(stage, 0);
+        }
+        write().await.expect("all is well")
+    };
+    while_behind(stage, right, retried).await
+}
+
 async fn an_object_stays(stage: Stage, right: Option<NodeId>) -> Played {
     stage.set_rules([current_after(1000)]).await;
-    let put = async || stage.client(WRITER).put("new", 200).await.expect("all is well");
-    let value = while_behind(&stage, right, put).await;
+    let put = async || stage.client(WRITER).put("new", 200).await;
+    let value = written_around_a_leap(&stage, right, put).await;
     let found = stage.client(READER).get("new").await.expect("all is well");
     is_kept("an object", found == Some(value))
 }
 
 async fn an_upload_stays(stage: Stage, right: Option<NodeId>) -> Played {
     let client = stage.client(WRITER);
-    let create = async || client.create_upload("upload", 40).await.expect("all is well");
-    let mut upload = while_behind(&stage, right, create).await;
+    let create = async || client.create_upload("upload", 40).await;
+    let mut upload = written_around_a_leap(&stage, right, create).await;
     let added = client.put_part(&mut upload, 10).await;
-    is_kept("an upload", added != Err(Error::NoSuchUpload)).and(demand(added, Ok(())))
+    is_kept("an upload", added != Err(Error::NoSuchUpload)).and(demand(added, Ok(())))?;
+    if right.is_none() {
+        // Its lag is rounded up, so it would outlast the finale.
+        demand(client.abort(&upload).await, Ok(()))?;
+    }
+    Ok(())
 }
 
 async fn a_default_lock_stays(stage: Stage) -> Played {
     let client = stage.client(WRITER);
     client.lock_bucket(Some(365)).await.expect("all is well");
-    while_behind(&stage, None, async || client.put("new", 200).await.expect("all is well")).await;
+    let retried = async || {
+        assert_eq!(client.put("new", 200).await, Err(Error::Unavailable));
+        set_all_clocks(&stage, 0);
+        client.put("new", 200).await.expect("the clocks are back")
+    };
+    while_behind(&stage, None, retried).await;
     is_still_locked(&stage, "new", client.known_ids("new").pop().expect("it was told")).await
 }
 
@@ -215,7 +333,7 @@ async fn the_trash_stays(stage: Stage, right: Option<NodeId>) -> Played {
     let kept = stage.add().await;
     stage.set_rules([trash_bin(4, 0)]).await;
     sleep(LONG_DAY * 4).await;
-    while_behind(&stage, right, async || stage.hide().await).await;
+    written_around_a_leap(&stage, right, async || stage.client(WRITER).delete(KEY).await).await;
     is_kept("an old version", stage.listed().await.expect("all is well").contains(&kept.id))
 }
 
@@ -311,21 +429,79 @@ fn a_new_object_stays_though_the_node_restarts_between_two_leaps_back() {
 }
 
 #[test]
-#[should_panic(expected = "all say: an object is destroyed early")]
-fn known_issue_all_clocks_leap_back_and_expire_a_new_object() {
+fn a_new_object_stays_though_all_clocks_leap_back() {
     holds_with(with_long_days, enabled(async |it| an_object_stays(it, None).await));
 }
 
 #[test]
-#[should_panic(expected = "all say: an upload is destroyed early")]
-fn known_issue_all_clocks_leap_back_and_end_a_new_upload() {
+fn a_new_upload_stays_though_all_clocks_leap_back() {
     holds_with(with_long_days, enabled(async |it| an_upload_stays(it, None).await));
 }
 
 #[test]
-#[should_panic(expected = "all say: a locked version is destroyed early")]
-fn known_issue_all_clocks_leap_back_and_shorten_a_default_lock() {
+fn a_default_lock_stays_though_all_clocks_leap_back() {
     holds_with(with_long_days, enabled(a_default_lock_stays));
+}
+
+#[test]
+fn what_is_made_while_all_clocks_are_behind_goes_in_the_end() {
+    let scene = async |stage: Stage| {
+        let client = stage.client(WRITER);
+        stage.set_rules([current_after(3)]).await;
+        let make =
+            async || (client.put("new", 200).await, client.create_upload("upload", 40).await);
+        let (put, upload) = while_behind(&stage, None, make).await;
+        put.expect("all is well");
+        set_all_clocks(&stage, YEAR_MS / 3);
+        sleep(LONG_DAY * 4).await;
+        let added = client.put_part(&mut upload.expect("all is well"), 10).await;
+        demand((client.get("new").await, added), (Ok(None), Err(Error::NoSuchUpload)))
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+#[test]
+#[should_panic(expected = "all say: an object is destroyed early")]
+fn known_issue_a_leap_back_that_lasts_over_a_day_expires_a_new_object() {
+    let scene = async |stage: Stage| {
+        sleep(ms(2000)).await;
+        set_all_clocks(&stage, -2 * YEAR_MS);
+        sleep(LONG_DAY * 3 / 2).await;
+        an_object_stays(stage, None).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+#[test]
+#[should_panic(expected = "all say: a locked version is destroyed early")]
+fn known_issue_a_leap_back_that_lasts_over_a_day_ends_a_default_lock() {
+    let scene = async |stage: Stage| {
+        let client = stage.client(WRITER);
+        client.lock_bucket(Some(365)).await.expect("all is well");
+        sleep(ms(2000)).await;
+        set_all_clocks(&stage, -2 * YEAR_MS);
+        sleep(LONG_DAY * 3 / 2).await;
+        if while_behind(&stage, None, async || client.put("new", 200).await).await.is_err() {
+            client.put("new", 200).await.expect("the clocks are back");
+        }
+        is_still_locked(&stage, "new", client.known_ids("new").pop().expect("it was told")).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+#[test]
+#[should_panic(expected = "all say: an object is destroyed early")]
+fn known_issue_during_the_upgrade_a_leap_back_of_all_clocks_expires_a_new_object() {
+    let scene = async |stage: Stage| {
+        let put = async || stage.client(WRITER).put("new", 200).await;
+        let value = written_around_a_leap(&stage, None, put).await;
+        // At this level days are real ones, so it takes a new rule to start a pass.
+        stage.set_rules([current_after(365)]).await;
+        sleep(LONG_DAY * 2).await;
+        let found = stage.client(READER).get("new").await.expect("all is well");
+        is_kept("an object", found == Some(value))
+    };
+    holds_with(during_the_upgrade, enabled(scene));
 }
 
 #[test]
@@ -335,7 +511,7 @@ fn the_trash_stays_though_all_clocks_leap_back() {
 
 /// Neither a leap back nor the mending of a leap ahead gives a put a wrong date.
 #[test]
-fn a_node_with_a_right_clock_gives_right_dates_when_the_others_go_back() {
+fn a_node_with_a_right_clock_gives_no_wrong_date_when_the_others_go_back() {
     for (before_ms, after_ms, restarts) in [(YEAR_MS, 0, false), (0, -YEAR_MS, true)] {
         let scene = async move |stage: Stage| {
             let client = stage.client(WRITER);
@@ -345,15 +521,55 @@ fn a_node_with_a_right_clock_gives_right_dates_when_the_others_go_back() {
             set_all_clocks(&stage, after_ms);
             stage.set_wall_error_ms(WRITER, 0);
             sleep(LONG_DAY / 2).await;
+            if after_ms != 0 {
+                is_refused_a_date(&stage).await?;
+                set_all_clocks(&stage, 0);
+            }
             is_dated_rightly(&stage).await?;
             client.lock_bucket(Some(1)).await.expect("all is well");
             match after_ms {
-                0 => is_locked_for_a_day(&stage).await,
-                _ => demand(client.put(KEY, 200).await, Err(Error::Unavailable)),
+                0 => is_locked_for_a_day_once_the_leap_back_has_lasted(&stage).await,
+                _ => is_locked_for_a_day(&stage).await,
             }
         };
         holds_with(with_long_days, enabled(scene));
     }
+}
+
+/// All nodes are off for a year, and the clocks of all but the `right` ones come back far behind.
+async fn return_from_an_outage(stage: &Stage, right: &[NodeId]) {
+    sleep(ms(2000)).await;
+    stage.machines().iter().for_each(|it| stage.restart(it.id));
+    set_all_clocks(stage, -2 * YEAR_MS);
+    right.iter().for_each(|&it| stage.set_wall_error_ms(it, YEAR_MS));
+    sleep(LONG_DAY / 2).await;
+}
+
+#[test]
+fn a_time_that_was_saved_before_an_outage_dates_no_put() {
+    let scene = async |stage: Stage| {
+        return_from_an_outage(&stage, &[WRITER]).await;
+        is_refused_a_date(&stage).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+#[test]
+fn a_time_that_was_saved_before_an_outage_does_not_age_the_trash() {
+    let scene = async |stage: Stage| {
+        let kept = stage.add().await;
+        stage.client(WRITER).delete_version(KEY, VersionId::Null).await.expect("all is well");
+        stage.set_rules([trash_bin(100, 0)]).await;
+        return_from_an_outage(&stage, &[A, B]).await;
+        // The clocks that are behind are to date the marker.
+        let unheard = stage.hold(WRITER, [B], "Reserve");
+        stage.client(WRITER).delete(KEY).await.expect("all is well");
+        drop(unheard);
+        set_all_clocks(&stage, YEAR_MS);
+        sleep(LONG_DAY * 4).await;
+        is_kept("an old version", stage.listed().await.expect("all is well").contains(&kept.id))
+    };
+    holds_with(with_long_days, enabled(scene));
 }
 
 /// All clocks have long been a year ahead, and all but that of the writer are put right.
@@ -375,16 +591,25 @@ fn the_last_wrong_clock_locks_no_version_for_too_long() {
         demand(client.put(KEY, 200).await, Err(Error::Unavailable))?;
         demand(client.put_if(KEY, 200, stage.unchanged().await).await, Err(Error::Unavailable))?;
         let mut upload = stage.client(READER).create_upload(KEY, 40).await.expect("all is well");
-        client.put_part(&mut upload, 40).await.expect("all is well");
-        demand(client.complete(upload).await, Err(Error::Unavailable))?;
+        stage.client(READER).put_part(&mut upload, 40).await.expect("all is well");
+        demand(client.complete(upload.clone()).await, Err(Error::Unavailable))?;
+        // It ages from the time that the clocks have left, so it would outlast the finale.
+        stage.client(READER).abort(&upload).await.expect("all is well");
         demand(stage.listed().await, before)?;
         stage.set_wall_error_ms(WRITER, 0);
-        is_locked_for_a_day(&stage).await
+        is_locked_for_a_day_once_the_leap_back_has_lasted(&stage).await
     };
     holds_with(with_long_days, enabled(scene));
 }
 
-async fn is_locked_for_a_day(stage: &Stage) -> Played {
+/// Clocks that are put right look like clocks that leap back, which would shorten a default retention.
+async fn is_locked_for_a_day_once_the_leap_back_has_lasted(stage: &Stage) -> Played {
+    demand(stage.client(WRITER).put(KEY, 200).await, Err(Error::Unavailable))?;
+    sleep(LONG_DAY).await;
+    is_locked_for_a_day(stage).await
+}
+
+pub(super) async fn is_locked_for_a_day(stage: &Stage) -> Played {
     let refusal = stage.client(WRITER).delete_version(KEY, stage.add().await.id).await;
     let Err(Error::Locked(Protection::Retention(lock))) = refusal else {
         return Err(Violation(format!("a delete gives {refusal:?}")));
@@ -393,7 +618,7 @@ async fn is_locked_for_a_day(stage: &Stage) -> Played {
     demand(lock.until_ms.abs_diff(due_ms) / 60_000, 0)
 }
 
-async fn is_dated_rightly(stage: &Stage) -> Played {
+pub(super) async fn is_dated_rightly(stage: &Stage) -> Played {
     let (id, due_ms) = (stage.add().await.id, SimRuntime::right_ms());
     let date_ms = [A, B].into_iter().find_map(|node| {
         let held = stage.machine(node).drives()[0].contents().autopsy();
@@ -404,11 +629,25 @@ async fn is_dated_rightly(stage: &Stage) -> Played {
     is_right.then_some(()).ok_or_else(|| Violation("a put has a wrong date".into()))
 }
 
+/// Every kind of write through the writer that would store a date fails, and stores nothing.
+async fn is_refused_a_date(stage: &Stage) -> Played {
+    let (client, before) = (stage.client(WRITER), stage.listed().await);
+    let errors = [
+        client.put(KEY, 200).await.err(),
+        client.put_if(KEY, 200, stage.unchanged().await).await.err(),
+        client.delete(KEY).await.err(),
+        client.create_upload(KEY, 40).await.err(),
+    ];
+    demand((errors, stage.listed().await), ([Some(Error::Unavailable); 4], before))
+}
+
 #[test]
-#[should_panic(expected = "all say: a put has a wrong date")]
-fn known_issue_the_last_wrong_clock_dates_a_put() {
+fn the_last_wrong_clock_dates_no_put() {
     let scene = async |stage: Stage| {
         leave_one_clock_ahead(&stage).await;
+        is_refused_a_date(&stage).await?;
+        demand(stage.client(READER).put(KEY, 200).await.err(), None)?;
+        stage.set_wall_error_ms(WRITER, 0);
         is_dated_rightly(&stage).await
     };
     holds_with(with_long_days, enabled(scene));

@@ -6,6 +6,7 @@ mod leaps;
 mod locks;
 mod lost_rules;
 mod races;
+mod split_clocks;
 mod withdrawals;
 
 use std::time::Duration;

@@ -99,6 +99,20 @@ fn a_version_stays_if_one_of_the_newer_that_a_rule_keeps_has_been_deleted_meanwh
 }
 
 #[test]
+fn the_oracle_notices_by_itself_if_that_version_goes() {
+    expiry_needs(
+        Rule::ExpiryCountsNewerVersions,
+        enabled(async |stage| {
+            stage.erase(VersionId::Null).await;
+            let [_, _, newer, _] =
+                [stage.add().await, stage.add().await, stage.add().await, stage.add().await];
+            let delete = || stage.client(WRITER).delete_version(KEY, newer.id);
+            stage.overtake_expiry(trash_bin(1, 2), delete).await
+        }),
+    );
+}
+
+#[test]
 fn a_marker_stays_above_a_failed_put_that_its_proposer_knows_nothing_of() {
     expiry_needs(
         Rule::OnlyLoneMarkersExpire,

@@ -34,19 +34,38 @@ fn so_is_one_whose_claim_has_been_written() {
     });
 }
 
+/// The rule falls due while the members are cut off. Gives what must be left, if its removal is acknowledged.
+async fn remove_behind_the_members_backs(stage: &Stage) -> Result<Option<Value>, Violation> {
+    stage.outnumber_the_members().await?;
+    let value = stage.client(WRITER).put(KEY, 100).await.expect("all is well");
+    stage.set_rules([current_after(4)]).await;
+    sleep(DAY).await;
+    demand(stage.current().await, Ok(Some(value)))?;
+    let cuts = stage.cut_off_the_members();
+    let removal = stage.client(READER).hanging_up_after(ms(1200)).set_lifecycle([]).await;
+    sleep(DAY * 6).await;
+    drop(cuts);
+    stage.until_whole().await?;
+    Ok(removal.is_ok().then_some(value))
+}
+
 #[test]
 fn the_removal_of_a_rule_is_not_acknowledged_while_a_partition_could_still_apply_it() {
     expiry_needs(Rule::LifecycleBarrier, async |stage| {
-        stage.outnumber_the_members().await?;
-        stage.put().await?;
-        stage.set_rules([current_after(4)]).await;
-        sleep(DAY).await;
-        let (before, cuts) = (stage.current().await, stage.cut_off_the_members());
-        let removal = stage.client(READER).hanging_up_after(ms(1200)).set_lifecycle([]).await;
-        sleep(DAY * 6).await;
-        drop(cuts);
-        stage.until_whole().await?;
-        if removal.is_ok() { demand(stage.current().await, before) } else { Ok(()) }
+        match remove_behind_the_members_backs(&stage).await? {
+            None => Ok(()),
+            left => demand(stage.current().await, Ok(left)),
+        }
+    });
+}
+
+/// The members miss the removal, and go on by the old rule.
+#[test]
+fn the_oracle_notices_by_itself_if_an_object_goes_under_a_removed_rule() {
+    expiry_needs(Rule::LifecycleBarrier, async |stage| {
+        remove_behind_the_members_backs(&stage).await?;
+        stage.current().await.ok();
+        Ok(())
     });
 }
 

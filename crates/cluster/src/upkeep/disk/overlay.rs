@@ -5,9 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_disk::{Command, Completion, Device, Io, SECTOR_BYTES, Sink};
+use cairn_disk::{Command, Completion, Device, Io, Sink};
 use parking_lot::Mutex;
 
+/// Every read and write is a multiple of this, on any device.
+const SECTOR_BYTES: usize = 512;
+
+/// Reads from a device, and never writes to it.
 pub struct Overlay {
     device: Arc<dyn Device>,
     /// By offset.
@@ -15,6 +19,7 @@ pub struct Overlay {
 }
 
 impl Overlay {
+    /// Begins with the contents of `device`.
     pub fn over(device: Arc<dyn Device>) -> Self {
         Self { device, sectors: Arc::default() }
     }

@@ -1,0 +1,54 @@
+//! When the cluster may forget an entry of its catalog, such as a feature level or a mode of versioning.
+
+use std::time::Duration;
+
+use cairn_cluster::notes::{CatalogPiece, Note};
+use cairn_map::{CatalogEntry, Map};
+use cairn_store::Key;
+
+use crate::cluster::machinery::{Contents, Drive};
+use crate::cluster::{Machine, World};
+
+/// The entry of a disk's catalog that `key` is, unless that is long.
+pub(super) fn catalog_entry(key: &Key) -> Option<CatalogEntry> {
+    postcard::from_bytes(key.strip_prefix(&CatalogPiece::key(&Key::new())[..])?).ok()
+}
+
+/// Whether faults had left no entry that `is_record` at some moment between two times: none in the
+/// registry, and none in a living machine's folder or on its drives.
+pub(super) fn was_every_record_lost(
+    world: &World,
+    (since, until): (Duration, Duration),
+    is_record: impl Fn(&CatalogEntry) -> bool,
+) -> bool {
+    let is_on_no_drive = |drive: &Drive, at| {
+        let states = drive.between(since, at);
+        let last = states.iter().rposition(|it| has_record(it, &is_record));
+        last.is_none_or(|last| states.get(last + 1).is_some_and(|it| it.is_spoilt()))
+    };
+    let lacks_it = |map: &Map| !map.catalog().any(|it| is_record(&it));
+    let is_in_no_folder = |machine: &Machine, at| {
+        machine.folder().maps_since_replaced(at).into_iter().all(|saved| {
+            let map = world.registry.last_map_where(|it: &Map| it.landmark(it.epoch()) == saved);
+            map.is_some_and(|it| lacks_it(&it))
+        })
+    };
+    let mut machines = world.machines();
+    machines.retain(|it| !it.is_dead());
+    let faults = world.drives().flat_map(|(_, it)| it.between(since, until));
+    let faults = faults.filter(|it| it.by_fault && it.since > since).map(|it| it.since);
+    let replacements = machines.iter().flat_map(|it| it.folder().replacements(since, until));
+    let mut moments = faults.chain(replacements).chain(world.registry.losses(since, until));
+    moments.any(|at| {
+        world.registry.was_lost(since, at)
+            && world.registry.map_left_by(at).is_none_or(|it| lacks_it(&it))
+            && machines.iter().all(|it| {
+                is_in_no_folder(it, at) && it.drives().iter().all(|it| is_on_no_drive(it, at))
+            })
+    })
+}
+
+/// Whether `state` of a drive has an entry that `is_record`.
+pub(super) fn has_record(state: &Contents, is_record: impl Fn(&CatalogEntry) -> bool) -> bool {
+    state.autopsy().entries.keys().filter_map(catalog_entry).any(|it| is_record(&it))
+}

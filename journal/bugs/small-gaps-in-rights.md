@@ -1,0 +1,14 @@
+# Four small gaps in links and rights
+
+Kind: security. Status: open. Found by: a tester of rights.
+
+**How it showed.**
+
+- `mc anonymous set none` says "private", and the bucket stays public.
+- A Version 2 link for `?attributes` gives the object's body once that word is dropped, and one that was made for a length of 10 bytes takes 5 MiB.
+- A repeated `revoke-key` never exits with 0, even if the first run asked to be repeated.
+- `withdraw ID '*'` does not say that the key still owns the buckets that it made.
+
+**Cause.** `mc` deletes the bucket's policy, which succeeds as there is none, and leaves the ACL alone. Version 2 signs neither `?attributes` nor the length. A key that has been revoked is refused like one that never was, though only once its revocation is in force. A creator's right is a grant on that bucket, apart from the one on `'*'`. No fix was tried.
+
+**Test.** `known_issue_a_version_2_link_for_attributes_gives_the_object`, `known_issue_a_version_2_link_for_one_length_takes_another`. The other three gaps have no test.
