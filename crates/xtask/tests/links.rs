@@ -56,7 +56,7 @@ fn every_source_file_that_the_architecture_names_has_the_functions_named_with_it
 #[test]
 fn the_page_on_the_protocol_names_every_message_and_every_change_to_the_map() {
     let page = fs::read_to_string(repository().join("docs/protocol.md")).unwrap();
-    let sources = files(&["crates/cluster/src/message", "crates/map/src/change.rs"]);
+    let sources = files(&["crates/wire/src/message", "crates/map/src/change.rs"]);
     let code = String::from_iter(sources.map(|file| fs::read_to_string(file).unwrap()));
     let variant = Regex::new(r"(?m)^    ([A-Z]\w+)").unwrap();
     let mut missing = Vec::new();

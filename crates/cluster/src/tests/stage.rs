@@ -307,3 +307,58 @@ fn first_map(disk_count: u32, seats: Vec<[u32; 3]>, capacity_bytes: u64) -> Map 
 fn check_name(what: &str) {
     assert!(what.is_empty() || crate::Frame::is_request_name(what), "no request is called {what}");
 }
+
+impl crate::Archive for Oblivion {
+    fn load_time(&self) -> futures::future::BoxFuture<'_, Option<crate::TimeCount>> {
+        Box::pin(async { None })
+    }
+
+    fn save_time(&self, _: crate::TimeCount) -> futures::future::BoxFuture<'_, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn load_settled(
+        &self,
+        _: cairn_map::DiskId,
+    ) -> futures::future::BoxFuture<'_, Option<Vec<u8>>> {
+        Box::pin(async { None })
+    }
+
+    fn save_settled(
+        &self,
+        _: cairn_map::DiskId,
+        _: Vec<u8>,
+    ) -> futures::future::BoxFuture<'_, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn load(&self) -> futures::future::BoxFuture<'_, Option<Snapshot>> {
+        Box::pin(async { None })
+    }
+
+    fn save(&self, _: Snapshot) -> futures::future::BoxFuture<'_, Result<(), String>> {
+        Box::pin(async {
+            tokio::task::yield_now().await;
+            Ok(())
+        })
+    }
+
+    fn load_vow(&self) -> futures::future::BoxFuture<'_, Option<Position>> {
+        Box::pin(async { None })
+    }
+
+    fn save_vow(&self, _: Position) -> futures::future::BoxFuture<'_, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    fn load_flush_counts(&self) -> futures::future::BoxFuture<'_, crate::FlushCounts> {
+        Box::pin(async { Vec::new() })
+    }
+
+    fn save_flush_counts(
+        &self,
+        _: crate::FlushCounts,
+    ) -> futures::future::BoxFuture<'_, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cairn_disk::{Device, Io, SimDisk, Sink};
 use cairn_map::NodeId;
-use cairn_map::registry::{self, Answer, Call, Position, Service, Snapshot};
+use cairn_map::registry::{self, Answer, Call, Service};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -181,48 +181,3 @@ impl Device for Drive {
 
 /// An archive for nodes that never restart.
 pub struct Oblivion;
-
-impl crate::Archive for Oblivion {
-    fn load_time(&self) -> BoxFuture<'_, Option<crate::TimeCount>> {
-        Box::pin(async { None })
-    }
-
-    fn save_time(&self, _: crate::TimeCount) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async { Ok(()) })
-    }
-
-    fn load_settled(&self, _: cairn_map::DiskId) -> BoxFuture<'_, Option<Vec<u8>>> {
-        Box::pin(async { None })
-    }
-
-    fn save_settled(&self, _: cairn_map::DiskId, _: Vec<u8>) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async { Ok(()) })
-    }
-
-    fn load(&self) -> BoxFuture<'_, Option<Snapshot>> {
-        Box::pin(async { None })
-    }
-
-    fn save(&self, _: Snapshot) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async {
-            tokio::task::yield_now().await;
-            Ok(())
-        })
-    }
-
-    fn load_vow(&self) -> BoxFuture<'_, Option<Position>> {
-        Box::pin(async { None })
-    }
-
-    fn save_vow(&self, _: Position) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async { Ok(()) })
-    }
-
-    fn load_flush_counts(&self) -> BoxFuture<'_, crate::FlushCounts> {
-        Box::pin(async { Vec::new() })
-    }
-
-    fn save_flush_counts(&self, _: crate::FlushCounts) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async { Ok(()) })
-    }
-}

@@ -221,7 +221,7 @@ impl Permit {
             || s3_error!(AccessDenied, "it takes a key with the {right} right to {purpose}");
         let signer = self.signer.as_ref().ok_or_else(denial)?;
         let judge = |map: &Map| {
-            let now = Coordinator::bucket_in(map, bucket.id).or_s3_error()?;
+            let now = cairn_cluster::Registers::bucket_in(map, bucket.id).or_s3_error()?;
             self.is_granted_to(&signer.current(map)?, now, right).then_some(()).ok_or_else(denial)
         };
         coordinator.look_up(judge).await.or_s3_error()?

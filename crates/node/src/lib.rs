@@ -1,0 +1,26 @@
+//! What all parts of a node share: its map, peers, caches and policies.
+#![allow(missing_docs)]
+
+pub mod body;
+pub mod cache;
+pub mod follower;
+pub mod fresh_dates;
+pub mod jobs;
+pub mod node;
+pub mod pieces;
+pub mod policy;
+pub mod retry;
+pub mod single_flight;
+pub mod turns;
+pub mod upkeep_settings;
+
+pub use body::Body;
+pub use cairn_wire::*;
+pub use follower::{IdentityLost, ProposeError};
+pub use jobs::{JobState, JobStatus};
+pub use node::{ClusterTime, Node, TimeCount};
+pub use policy::{Budget, Share};
+pub use upkeep_settings::Upkeep;
+
+#[cfg(test)]
+mod tests;

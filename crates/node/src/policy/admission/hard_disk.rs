@@ -1,0 +1,190 @@
+//! Shedding load at a hard disk, which is overloaded long before a node's queues are.
+//!
+//! A few dozen large requests are seconds of its work. Once they time out, their work is done in vain
+//! and then asked for again, which keeps the overload going. So a disk whose waits near the timeout
+//! begins only as much as keeps it busy, and finishes all that it has begun.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::policy::tuning::{
+    DISK_SHED_TIME, FIRST_READ_DEPTH, FIRST_READ_PATIENCE, GIVE_WAY_DEPTH, LARGE_DEPTH,
+    LARGE_PATIENCE, PILED_WRITES, RELAPSE_HASTE, RELAPSE_TIME, STALL_PATIENCE,
+};
+use crate::{Config, Instant};
+
+/// What a client's call has a disk do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Work {
+    /// The read that a get's first byte waits for.
+    FirstRead,
+    /// That of a later window.
+    LaterRead,
+    /// A window of a large put.
+    Write,
+}
+
+/// The work that clients wait for at one hard disk.
+pub struct DiskLoad {
+    timeout: Duration,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// By [`Work`].
+    queued: [u64; 3],
+    /// When it last finished something, and when that last ended a stall.
+    finished_at: Instant,
+    resumed_at: Instant,
+    sheds_until: Option<Instant>,
+}
+
+/// Counts toward a [`DiskLoad`] until it is dropped.
+pub struct Queued<'a> {
+    load: &'a DiskLoad,
+    work: Work,
+    count: u64,
+    since: Instant,
+}
+
+impl DiskLoad {
+    pub fn new(config: &Config) -> Self {
+        Self { timeout: config.quorum_timeout, state: Mutex::default() }
+    }
+
+    pub fn enter(&self, work: Work, count: u64, now: Instant) -> Queued<'_> {
+        self.state.lock().queued[work as usize] += count;
+        Queued { load: self, work, count, since: now }
+    }
+
+    /// Whether to begin a request that will bring such `work`. `gc_lags` is asked only in an overload.
+    pub fn admits(&self, work: Work, now: Instant, gc_lags: impl FnOnce() -> bool) -> bool {
+        let mut state = self.state.lock();
+        let refuses =
+            state.sheds_until.is_some_and(|until| now < until) && !state.has_room(work, gc_lags);
+        if refuses {
+            state.sheds_until = Some(now + DISK_SHED_TIME);
+        }
+        !refuses
+    }
+}
+
+impl State {
+    fn is_full(&self, work: Work) -> bool {
+        let depth = if work == Work::FirstRead { FIRST_READ_DEPTH } else { LARGE_DEPTH };
+        self.queued[work as usize] >= depth
+    }
+
+    /// Large requests give way to first reads, and puts to garbage collection too. First reads give way
+    /// to a pile of puts that would otherwise time out. But one of each kind at a time always gets in.
+    fn has_room(&self, work: Work, gc_lags: impl FnOnce() -> bool) -> bool {
+        let [first_reads, _, writes] = self.queued;
+        let gives_way = || match work {
+            Work::FirstRead => writes >= PILED_WRITES,
+            Work::LaterRead => first_reads >= GIVE_WAY_DEPTH,
+            Work::Write => first_reads >= GIVE_WAY_DEPTH || gc_lags(),
+        };
+        self.queued[work as usize] == 0 || !(self.is_full(work) || gives_way())
+    }
+}
+
+impl Queued<'_> {
+    /// Only a wait behind other work tells of an overload, and not one through a stall.
+    pub fn finish(self, now: Instant) {
+        let (timeout, mut state) = (self.load.timeout, self.load.state.lock());
+        let quiet_since = std::mem::replace(&mut state.finished_at, now).max(self.since);
+        if now - quiet_since > timeout.mul_f64(STALL_PATIENCE) {
+            state.resumed_at = now;
+        }
+        let share = if self.work == Work::FirstRead { FIRST_READ_PATIENCE } else { LARGE_PATIENCE };
+        let has_shed = state.sheds_until.is_some_and(|until| now < until + RELAPSE_TIME);
+        let patience = timeout.mul_f64(share) / if has_shed { RELAPSE_HASTE } else { 1 };
+        if now - self.since.max(state.resumed_at) > patience && state.is_full(self.work) {
+            state.sheds_until = Some(now + DISK_SHED_TIME);
+        }
+    }
+}
+
+impl Drop for Queued<'_> {
+    fn drop(&mut self) {
+        self.load.state.lock().queued[self.work as usize] -= self.count;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    fn at(ms: u64) -> Instant {
+        Instant(Duration::from_millis(ms))
+    }
+
+    /// Runs a disk that finishes one piece of `work` in each 10 ms in which it `works`, for 40 s.
+    /// Gives how many it finished, the longest wait, and when it refused.
+    fn serve(
+        work: Work,
+        arrivals: impl Fn(u64) -> u32,
+        works: impl Fn(u64) -> bool,
+    ) -> (u32, Duration, Vec<u64>) {
+        let load = DiskLoad::new(&Config::default());
+        let mut queue = VecDeque::new();
+        let (mut finished, mut longest, mut refusals) = (0, Duration::ZERO, Vec::new());
+        for ms in (0..40_000).step_by(10) {
+            for _ in 0..arrivals(ms) {
+                match load.admits(work, at(ms), || false) {
+                    true => queue.push_back(load.enter(work, 1, at(ms))),
+                    false => refusals.push(ms),
+                }
+            }
+            if let Some(oldest) = queue.pop_front_if(|_| works(ms)) {
+                (finished, longest) = (finished + 1, longest.max(at(ms) - oldest.since));
+                oldest.finish(at(ms));
+            }
+        }
+        (finished, longest, refusals)
+    }
+
+    #[test]
+    fn a_surge_is_shed_before_anything_times_out_and_only_while_it_lasts() {
+        for work in [Work::FirstRead, Work::LaterRead, Work::Write] {
+            let half_more = |ms| u32::from(ms < 30_000) + u32::from(ms % 20 == 0);
+            let (finished, longest, refusals) = serve(work, half_more, |_| true);
+            assert!(finished >= 3500 && longest < Config::default().quorum_timeout, "{longest:?}");
+            assert!((29_900..=30_000).contains(refusals.last().unwrap()));
+        }
+    }
+
+    #[test]
+    fn neither_a_burst_nor_a_stall_is_shed() {
+        assert_eq!(serve(Work::Write, |ms| if ms == 0 { 250 } else { 1 }, |_| true).2, [0_u64; 0]);
+        let stalls = |ms| !(1000..4000).contains(&ms);
+        assert_eq!(serve(Work::FirstRead, |ms| (ms % 40 == 0).into(), stalls).2, [0_u64; 0]);
+    }
+
+    #[test]
+    fn large_requests_give_way_to_first_reads_but_one_at_a_time_gets_in() {
+        let state = |large| State { queued: [GIVE_WAY_DEPTH, large, large], ..State::default() };
+        for work in [Work::LaterRead, Work::Write] {
+            assert!(state(0).has_room(work, || true) && !state(1).has_room(work, || false));
+        }
+        assert!(state(1).has_room(Work::FirstRead, || true));
+    }
+
+    #[test]
+    fn first_reads_give_way_to_the_puts_that_piled_up_before_shedding_began() {
+        let state = |writes| State { queued: [1, 0, writes], ..State::default() };
+        assert!(state(LARGE_DEPTH).has_room(Work::FirstRead, || false));
+        assert!(!state(PILED_WRITES).has_room(Work::FirstRead, || false));
+    }
+
+    #[test]
+    fn large_puts_give_way_to_garbage_collection_that_lags() {
+        let state = State { queued: [0, 1, 1], ..State::default() };
+        assert!(state.has_room(Work::Write, || false) && !state.has_room(Work::Write, || true));
+        assert!(state.has_room(Work::LaterRead, || true));
+    }
+}

@@ -1,0 +1,46 @@
+//! S3's objects, made of registers.
+
+pub mod address;
+mod bequest;
+pub mod bucket;
+pub mod completion;
+pub mod copies;
+pub mod in_force;
+pub mod multipart;
+pub mod put;
+pub mod tags;
+pub mod versions;
+pub mod write;
+
+use std::sync::Arc;
+
+pub use cairn_register::coordinator::*;
+
+pub use self::in_force::RightsError;
+pub use self::put::Put;
+pub use self::tags::Description;
+pub use self::versions::{Due, OldVersions, Proposal};
+use crate::{Node, RestoreGuard};
+
+/// Carries out clients' requests.
+#[repr(align(128))]
+pub struct Coordinator {
+    registers: Arc<Registers>,
+    barriers: in_force::Barriers,
+    copies: copies::Copies,
+}
+
+impl Coordinator {
+    pub fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
+        let (barriers, copies) = (in_force::Barriers::new(&node), Default::default());
+        Arc::new(Self { registers: Registers::new(node, guard), barriers, copies })
+    }
+}
+
+impl std::ops::Deref for Coordinator {
+    type Target = Arc<Registers>;
+
+    fn deref(&self) -> &Arc<Registers> {
+        &self.registers
+    }
+}

@@ -1,0 +1,10 @@
+//! The guards against a restored registry, machine or disk.
+#![allow(missing_docs)]
+
+pub mod notes;
+pub mod recovery;
+
+pub use cairn_node::*;
+pub use recovery::{
+    Archive, FlushCounts, NOTED_SINCE, RestoreGuard, found, read_catalog, read_timeline,
+};

@@ -1,0 +1,121 @@
+//! Reading a map that no restore of the registry can have cut short.
+//!
+//! A quorum has a member that knows of each mark, and refuses a registry that has lost it. A member
+//! that answers alone may be the very one that was marked, and never heard.
+//!
+//! A restore ends the registry's run, unless it brings back the memory too. Then only the nodes that
+//! have seen more can tell. Both checks are costly, so one node makes them for the whole cluster.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use cairn_map::{Landmark, Map, NodeId, Presence, Rule};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+
+use crate::message::{Answer, Knowledge, Question};
+use crate::{Node, RestoreGuard};
+
+/// The time between two checks in the whole cluster. Each has every member of etcd write a long page.
+const CHECK_PERIOD: Duration = Duration::from_millis(25);
+/// Periods grow by this for each node, so the checker makes 5,000 calls a second at most, and gets no more.
+const PERIOD_PER_NODE: Duration = Duration::from_micros(200);
+
+impl RestoreGuard {
+    /// A map with every change that was made before this call. `None` if the registry does not answer,
+    /// has restarted and has yet to be vouched for, or lacks what a node in reach has seen.
+    pub async fn vouched_map(&self) -> Option<Arc<Map>> {
+        let map = self.node.map();
+        if map.is_never_restored() || !map.obeys(Rule::LoneReadsNeedAVouchedRegistry) {
+            return self.node.refresh_paced().await;
+        }
+        let guard = self.this.upgrade().expect("it is borrowed");
+        let request = move || guard.clone().have_registry_checked().boxed();
+        self.check_requests.run(PERIOD_PER_NODE * map.node_count() as u32, request).await?
+    }
+
+    async fn have_registry_checked(self: Arc<Self>) -> Option<Arc<Map>> {
+        let node = &self.node;
+        let mut answer = None;
+        if let Some(checker) = checker(&node.map()).filter(|&it| it != node.id) {
+            let asked = self.clone().ask_checker(checker);
+            match self.has_checker_failed.load(SeqCst) {
+                true => node.env.runtime.spawn(asked.map(drop).boxed()),
+                false => answer = asked.await,
+            }
+        }
+        let checked = match answer {
+            Some(checked) => checked,
+            None => self.check_registry().await?,
+        };
+        // This node may know better than the checker, and be out of its reach.
+        node.refresh().await.ok().filter(|map| map.has_passed(checked))
+    }
+
+    async fn ask_checker(self: Arc<Self>, checker: NodeId) -> Option<Landmark> {
+        // It may have to finish a check that began before it was asked.
+        let limit = patience(&self.node) * 3;
+        let checked = match self.node.ask_within(limit, checker, Question::CheckRegistry).await {
+            Some(Answer::Shape(checked)) => Some(checked),
+            _ => None,
+        };
+        self.has_checker_failed.store(checked.is_none(), SeqCst);
+        checked
+    }
+
+    /// Where the log was at some time during this call, unless there is a sign that it has gone back.
+    pub async fn check_registry(&self) -> Option<Landmark> {
+        let (node, map) = (self.node.clone(), self.node.map());
+        let nodes = map.node_count() as u32;
+        let period = match checker(&map) == Some(node.id) {
+            true => CHECK_PERIOD.max(PERIOD_PER_NODE * nodes),
+            // The checker has not answered, so all the others may be doing the same.
+            false => (CHECK_PERIOD * nodes).min(node.config.quorum_timeout / 4),
+        };
+        self.run_checks.run(period, move || check(node.clone()).boxed()).await?
+    }
+}
+
+async fn check(node: Arc<Node>) -> Option<Landmark> {
+    // The log is read between two sightings of one run, and so is that run's.
+    let run = node.env.registry.run().await.ok().filter(|run| run.is_vouched)?;
+    let known = hear_nodes(&node).await;
+    let map = node.refresh().await.ok()?;
+    let lacks_nothing = known.iter().all(|it| node.follower.covers(it));
+    (lacks_nothing || !map.obeys(Rule::LoneReadsHearTheNodes)).then_some(())?;
+    node.env.registry.is_still_in(run).await.ok()?.then(|| map.landmark(map.epoch()))
+}
+
+/// How far the nodes in reach have seen the map go. All are asked, but one that is down is not waited for.
+async fn hear_nodes(node: &Arc<Node>) -> Vec<Knowledge> {
+    let (map, limit) = (node.map(), patience(node));
+    let is_awaited = |id| has_disk_up(&map, id) || map.disks_of(id).next().is_none();
+    let ask = |id| node.ask_within(limit, id, Question::Probe).map(move |answer| (id, answer));
+    let mut answers = FuturesUnordered::from_iter(map.node_ids().map(ask));
+    let (mut awaited, mut known) =
+        (map.node_ids().filter(|&id| is_awaited(id)).count(), Vec::new());
+    while awaited > 0
+        && let Some((id, answer)) = answers.next().await
+    {
+        awaited -= usize::from(is_awaited(id));
+        if let Some(Answer::Serving(_, knowledge)) = answer {
+            known.push(knowledge);
+        }
+    }
+    known
+}
+
+/// The node that checks for all. Two that take themselves for it only cost time.
+fn checker(map: &Map) -> Option<NodeId> {
+    map.node_ids().find(|&id| has_disk_up(map, id))
+}
+
+fn has_disk_up(map: &Map, node: NodeId) -> bool {
+    map.disks_of(node).any(|it| it.presence == Presence::Up)
+}
+
+/// After so long, a node counts as out of reach.
+fn patience(node: &Node) -> Duration {
+    node.config.behind_after.min(node.config.quorum_timeout / 20)
+}

@@ -1,0 +1,186 @@
+//! The plain writes that were reserved at this voter, and that it has not seen finish.
+//!
+//! A conditional write has to know of those that failed (see `coordinator/failed_writes.rs`). This
+//! table lets two voters tell it that there are none, so that it need not hear from the third.
+//!
+//! The table is in memory, so a disk that has just opened or joined a partition cannot tell. It can
+//! once it has *compared* the partition with every peer, and so has whatever was left on them.
+//! What it could not copy because that is damaged is entered here.
+//!
+//! Each version of a name is a key of its own here too. So a later put does not end an earlier one,
+//! which would show again if the later one were deleted.
+//!
+//! A full table is emptied into a filter. Until the next comparison, the disk then cannot tell of the
+//! names in that filter.
+
+mod name_filter;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cairn_map::{Epoch, Map, PartitionId};
+use cairn_store::{Key, Version};
+use parking_lot::Mutex;
+
+use self::name_filter::NameFilter;
+use super::Handler;
+use crate::message::{Reply, Response, Unfinished};
+use crate::route::Route;
+use crate::{VersionId, key};
+
+/// Twice as many as the calls that may wait for one disk.
+const MAX_KEYS: usize = 16_384;
+
+#[derive(Default)]
+pub struct UnfinishedWrites(Mutex<Table>);
+
+#[derive(Default)]
+struct Table {
+    /// For each key the highest version, and the last epoch in which any was reserved.
+    keys: BTreeMap<Key, (Version, Epoch)>,
+    /// The partitions of which `keys` has every write that this disk lacks and voted for.
+    compared: BTreeSet<PartitionId>,
+    /// The last epoch of any reservation that was dropped because the table was full.
+    emptied_in: Epoch,
+    /// The partitions that were among `compared` until then, and the names that were dropped.
+    emptied: BTreeSet<PartitionId>,
+    dropped: NameFilter,
+}
+
+impl Table {
+    fn empty(&mut self) {
+        self.emptied.append(&mut self.compared);
+        for (key, (_, epoch)) in std::mem::take(&mut self.keys) {
+            self.emptied_in = self.emptied_in.max(epoch);
+            self.dropped.insert(&key);
+        }
+    }
+
+    /// Whether `keys` has every write of the name of `key` that this disk lacks and voted for.
+    fn can_tell(&self, partition: PartitionId, key: &Key) -> bool {
+        self.compared.contains(&partition)
+            || (self.emptied.contains(&partition) && !self.dropped.may_contain(key))
+    }
+
+    /// Lets go of the filter once no partition rests on it.
+    fn keep_emptied(&mut self, stays: impl Fn(&PartitionId) -> bool) {
+        self.emptied.retain(stays);
+        if self.emptied.is_empty() {
+            self.dropped = NameFilter::default();
+        }
+    }
+
+    /// A put whose first counter was too low reserves another, and so another register. It never
+    /// writes to the first.
+    fn drop_earlier_guesses(&mut self, key: &[u8], version: Version) {
+        if key::is_version(key) {
+            self.drop_beneath(key, |earlier| earlier.writer == version.writer);
+        }
+    }
+
+    fn drop_beneath(&mut self, register: &[u8], is_over: impl Fn(Version) -> bool) {
+        let end = key::versions_of(&key::null_of(&Key::copy_from_slice(register))).end;
+        let beneath = key::successor(register).min(end.clone())..end;
+        self.keys.extract_if(beneath, |_, &mut (version, _)| is_over(version)).for_each(drop);
+    }
+}
+
+impl UnfinishedWrites {
+    pub fn begin(&self, key: &[u8], version: Version, route: &Route) {
+        if !key::has_tracked_writes(key) {
+            return;
+        }
+        let mut table = self.0.lock();
+        if table.keys.len() == MAX_KEYS {
+            table.empty();
+        }
+        table.drop_earlier_guesses(key, version);
+        // The key is copied, as it may be a slice of a large message.
+        let (highest, epoch) = table.keys.entry(Key::copy_from_slice(key)).or_default();
+        (*highest, *epoch) = (version.max(*highest), route.epoch.max(*epoch));
+    }
+
+    /// This disk durably has `version` or a higher one.
+    pub fn finish(&self, key: &[u8], version: Version) {
+        let mut table = self.0.lock();
+        if table.keys.get(key).is_some_and(|&(highest, _)| highest <= version) {
+            table.keys.remove(key);
+        }
+        table.drop_earlier_guesses(key, version);
+    }
+
+    /// What a simulation does in place of [`cairn_map::Rule::RememberEveryPut`].
+    pub(super) fn forget_beneath(&self, register: &[u8]) {
+        self.0.lock().drop_beneath(register, |_| true);
+    }
+
+    /// Whether comparing the partition in `epoch` would let this disk tell, where now it cannot.
+    pub fn awaits_comparison(&self, id: PartitionId, epoch: Epoch) -> bool {
+        let table = self.0.lock();
+        !table.compared.contains(&id) && table.emptied_in < epoch
+    }
+
+    /// Whether a partition must leave `epoch` before a comparison is of any use.
+    pub fn overflowed_in(&self, epoch: Epoch) -> bool {
+        self.0.lock().emptied_in >= epoch
+    }
+
+    /// The partitions with writes that can no longer arrive, which a comparison would settle. That
+    /// is worth its cost only when the table is filling up, as the next write of a key settles it too;
+    /// or for a version with an id, which has no next write.
+    pub fn fenced_off(&self, map: &Map) -> BTreeSet<PartitionId> {
+        let table = self.0.lock();
+        let is_filling = table.keys.len() >= MAX_KEYS / 2;
+        let due = table.keys.iter().filter(|(key, _)| is_filling || key::is_version(key));
+        due.filter_map(|(key, &(_, epoch))| fenced_in(map, key, epoch)).collect()
+    }
+
+    /// This disk has copied all that its peers had of `partitions`, in their epochs under `map`.
+    pub fn note_comparison(&self, map: &Map, partitions: &BTreeSet<PartitionId>) {
+        let mut table = self.0.lock();
+        table.keys.retain(|key, &mut (_, epoch)| {
+            fenced_in(map, key, epoch).is_none_or(|id| !partitions.contains(&id))
+        });
+        let emptied_in = table.emptied_in;
+        let is_later =
+            |id: &&PartitionId| map.members(**id).is_some_and(|it| it.epoch > emptied_in);
+        let compared = BTreeSet::from_iter(partitions.iter().filter(is_later));
+        table.keep_emptied(|id| !compared.contains(id));
+        table.compared.extend(compared);
+    }
+
+    /// This disk has left `partitions`, and will not hear of their writes.
+    pub fn leave(&self, partitions: impl IntoIterator<Item = PartitionId>) {
+        let (left, mut table) = (BTreeSet::from_iter(partitions), self.0.lock());
+        left.iter().for_each(|id| _ = table.compared.remove(id));
+        table.keep_emptied(|id| !left.contains(id));
+    }
+}
+
+/// The partition of `key`, if it has left `epoch` behind.
+fn fenced_in(map: &Map, key: &[u8], epoch: Epoch) -> Option<PartitionId> {
+    key::partition(map, key).filter(|&id| map.members(id).is_some_and(|it| it.epoch > epoch))
+}
+
+impl Handler<'_> {
+    /// The table is read before the index, so that a write which finishes meanwhile shows in one.
+    pub async fn unfinished(&self, key: Key) -> Response {
+        let look = |route: &Route| {
+            let table = self.replica.unfinished.0.lock();
+            let (highest, epoch) = table.keys.get(&key).copied().unwrap_or_default();
+            let in_flight = if epoch < route.epoch { Version::default() } else { highest };
+            let elsewhere = table.can_tell(route.partition, &key).then_some(highest);
+            let has_versions = route.versioning.has_versions() && !key::is_version(&key);
+            let versions = has_versions.then(|| table.keys.range(key::versions_of(&key)));
+            let versions: Vec<VersionId> =
+                versions.into_iter().flatten().map(|(it, _)| key::version_id(it)).collect();
+            (elsewhere, (table.emptied_in < route.epoch).then_some(in_flight), versions)
+        };
+        let (elsewhere, in_flight, versions) = self.admit(&key, look).await?;
+        let stat = self.attest(&key).await?;
+        // It may have come as a copy, and no later write of its register would end it.
+        if let Some(stat) = stat.filter(|_| key::is_version(&key)) {
+            self.replica.unfinished.finish(&key, stat.version);
+        }
+        Ok(Reply::Unfinished(Box::new(Unfinished { stat, elsewhere, in_flight }), versions))
+    }
+}

@@ -1,0 +1,255 @@
+//! What the index keeps of an object beside the store's own attributes.
+
+use std::num::NonZeroU8;
+
+use cairn_store::{Attributes, Extension, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::{ObjectLock, Position, Retention, VersionId};
+
+/// How far ahead of the clocks a key's writes may push its date. S3 allows clocks this much skew.
+pub const MAX_LEAD_MS: u64 = 15 * 60 * 1000;
+
+/// The [`Extension`] of an object's entry. Most have none. It is known even if the object's bytes are lost.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ObjectExtension {
+    /// A delete marker has no body and no lock, and hides the versions beneath it.
+    pub is_marker: bool,
+    /// An upload's record has its object's.
+    pub lock: ObjectLock,
+    /// Where a null version stands that has been written again above a partial write.
+    pub pinned_at: Option<Position>,
+    /// The write whose bytes it has, if it has been written again without a pin. It orders nothing.
+    pub origin: Option<Position>,
+    /// It was dated by clocks that had gone back. Written only from [`cairn_map::Level::THIRD`] on.
+    pub lag: Option<Lag>,
+}
+
+/// How much later than its date an object may have been made.
+///
+/// One byte is left for it beside a pin and a lock, so it is rounded up, by an eighth at most.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lag(NonZeroU8);
+
+impl Lag {
+    /// The least that is no shorter than `lag_ms`. The longest is over 100,000 years.
+    pub fn covering(lag_ms: u64) -> Option<Self> {
+        (1..=u8::MAX).filter_map(NonZeroU8::new).map(Self).find(|it| it.ms() >= lag_ms)
+    }
+
+    fn ms(self) -> u64 {
+        let (doublings, eighths) = (self.0.get() / 8, u64::from(self.0.get() % 8));
+        (MAX_LEAD_MS / 8 * (8 + eighths)) << doublings
+    }
+}
+
+/// The time from which an object or an upload ages: its date, unless that may lag.
+pub fn aged_from_ms(attributes: &Attributes) -> u64 {
+    let lag_ms = ObjectExtension::of(&attributes.extension).lag.map_or(0, Lag::ms);
+    attributes.modified_ms.saturating_add(lag_ms)
+}
+
+/// The position of a null version, which has no nonce. Its length is fixed so that a lock fits beside it.
+type Pin = [u8; Position::BYTES - size_of::<u32>()];
+
+/// A [`Lag`] may follow it.
+#[derive(Serialize, Deserialize)]
+enum Encoded {
+    DeleteMarker,
+    Locked(ObjectLock),
+    /// This and the rest are written only from [`cairn_map::Level::THIRD`] on.
+    PinnedMarker(Pin),
+    Pinned(Pin, ObjectLock),
+    Rewritten(Pin, ObjectLock),
+}
+
+impl ObjectExtension {
+    pub fn marker() -> Self {
+        Self { is_marker: true, ..Self::default() }
+    }
+
+    pub fn of(extension: &Extension) -> Self {
+        if extension.is_empty() {
+            return Self::default();
+        }
+        let with_lag = || extension.get().map(|(encoded, lag)| (encoded, Some(lag)));
+        let Some((encoded, lag)) = extension.get().map(|it| (it, None)).or_else(with_lag) else {
+            return Self::default();
+        };
+        let position = |pin: Pin| {
+            Some(Position::from_bytes(std::array::from_fn(|at| pin.get(at).map_or(0, |&it| it))))
+        };
+        let plain = Self { lag, ..Self::default() };
+        match encoded {
+            Encoded::DeleteMarker => Self { is_marker: true, ..plain },
+            Encoded::Locked(lock) => Self { lock, ..plain },
+            Encoded::PinnedMarker(pin) => {
+                Self { is_marker: true, pinned_at: position(pin), ..plain }
+            }
+            Encoded::Pinned(pin, lock) => Self { lock, pinned_at: position(pin), ..plain },
+            Encoded::Rewritten(origin, lock) => Self { lock, origin: position(origin), ..plain },
+        }
+    }
+
+    /// `attributes`, with one part of their extension changed and the others kept.
+    pub fn change(attributes: Attributes, change: impl FnOnce(&mut Self)) -> Attributes {
+        let mut extension = Self::of(&attributes.extension);
+        change(&mut extension);
+        Attributes { extension: extension.into(), ..attributes }
+    }
+}
+
+impl VersionId {
+    /// Where it stands, while its register holds `version`, with these `attributes` unless that is a
+    /// tombstone.
+    pub fn position(self, version: Version, attributes: Option<&Attributes>) -> Position {
+        match self {
+            Self::Own(position) => position,
+            Self::Null => attributes
+                .and_then(|it| ObjectExtension::of(&it.extension).pinned_at)
+                .unwrap_or(Position::of(version)),
+        }
+    }
+}
+
+impl From<ObjectExtension> for Extension {
+    fn from(
+        ObjectExtension { is_marker, mut lock, pinned_at, origin, lag }: ObjectExtension,
+    ) -> Self {
+        // There is room for one. A pin tells the origin too, and a marker has no bytes.
+        let position = pinned_at.or(origin.filter(|_| !is_marker));
+        let pin = position.and_then(|it| it.to_bytes().first_chunk().copied());
+        let encoded = match (is_marker, pin) {
+            (false, None) if lock == ObjectLock::default() && lag.is_none() => {
+                return Self::default();
+            }
+            (false, None) => Encoded::Locked(lock),
+            (true, None) => Encoded::DeleteMarker,
+            (true, Some(pin)) => Encoded::PinnedMarker(pin),
+            (false, Some(pin)) => {
+                if let Some(Retention { until_ms, .. }) = &mut lock.retention {
+                    *until_ms = Retention::LATEST_MS.min(*until_ms);
+                }
+                if pinned_at.is_some() {
+                    Encoded::Pinned(pin, lock)
+                } else {
+                    Encoded::Rewritten(pin, lock)
+                }
+            }
+        };
+        let stored = lag.map_or_else(|| Self::of(&encoded), |lag| Self::of(&(&encoded, lag)));
+        stored.expect("it has 41 bytes at most")
+    }
+}
+
+impl From<ObjectLock> for Extension {
+    fn from(lock: ObjectLock) -> Self {
+        ObjectExtension { lock, ..ObjectExtension::default() }.into()
+    }
+}
+
+impl From<&Attributes> for ObjectLock {
+    fn from(attributes: &Attributes) -> Self {
+        ObjectExtension::of(&attributes.extension).lock
+    }
+}
+
+/// An object's attributes, without those that may change while its bytes stay: its tags, lock, pin and origin.
+pub fn lasting_attributes(attributes: Attributes) -> Attributes {
+    let attributes = Attributes { tags_id: None, ..unpinned(attributes) };
+    match ObjectLock::from(&attributes) == ObjectLock::default() {
+        true => attributes,
+        false => ObjectExtension::change(attributes, |it| it.lock = ObjectLock::default()),
+    }
+}
+
+/// What `attributes` were before their value was written again above a partial write. Other kinds of
+/// key have other extensions, which stay.
+pub fn unpinned(attributes: Attributes) -> Attributes {
+    match origin(&attributes) {
+        Some(_) => {
+            ObjectExtension::change(attributes, |it| (it.pinned_at, it.origin) = (None, None))
+        }
+        None => attributes,
+    }
+}
+
+/// The write whose bytes an object has, if it has been written again above a partial write.
+pub fn origin(attributes: &Attributes) -> Option<Position> {
+    let extension = ObjectExtension::of(&attributes.extension);
+    extension.pinned_at.or(extension.origin)
+}
+
+#[cfg(test)]
+mod tests {
+    use cairn_map::RetentionMode;
+
+    use super::*;
+
+    const LONGEST_LOCK: ObjectLock = ObjectLock {
+        retention: Some(Retention {
+            mode: RetentionMode::Compliance,
+            until_ms: Retention::LATEST_MS,
+        }),
+        legal_hold: Some(true),
+    };
+
+    #[test]
+    fn any_position_fits_beside_a_marker_or_the_longest_lock() {
+        let locked = ObjectExtension { lock: LONGEST_LOCK, ..Default::default() };
+        for plain in [ObjectExtension::default(), ObjectExtension::marker(), locked] {
+            let pinned = ObjectExtension {
+                pinned_at: Some(Position { nonce: 0, ..Position::TOP }),
+                ..plain
+            };
+            assert_eq!([plain, pinned].map(|it| ObjectExtension::of(&it.into())), [plain, pinned]);
+        }
+    }
+
+    #[test]
+    fn a_lag_fits_beside_all_else_and_outlasts_a_lock_and_a_pin() {
+        let lag = Some(Lag(NonZeroU8::MAX));
+        let plain = ObjectExtension { lag, ..Default::default() };
+        let origin = Some(Position { nonce: 0, ..Position::TOP });
+        let full = ObjectExtension { lock: LONGEST_LOCK, origin, ..plain };
+        for extension in [plain, full, ObjectExtension { is_marker: true, ..plain }] {
+            assert_eq!(ObjectExtension::of(&extension.into()), extension);
+        }
+        let [plain, full] =
+            [plain, full].map(|it| Attributes { extension: it.into(), ..Default::default() });
+        assert_eq!(lasting_attributes(full), plain);
+    }
+
+    #[test]
+    fn a_lag_is_rounded_up_by_an_eighth_at_most() {
+        let lags_ms = std::iter::successors(Some(MAX_LEAD_MS + 1), |it| Some(it + it / 100));
+        for lag_ms in lags_ms.take_while(|&it| it <= crate::LAST_DATE_MS) {
+            assert!((lag_ms..=lag_ms + lag_ms / 8).contains(&Lag::covering(lag_ms).unwrap().ms()));
+        }
+    }
+
+    #[test]
+    fn each_form_keeps_its_stored_bytes() {
+        let (lock, marker) = (LONGEST_LOCK, ObjectExtension::marker());
+        let (pinned_at, pin) = (Some(Position::from_bytes([7; 32])), [7_u8; 28]);
+        for (extension, stored) in [
+            (marker.into(), Extension::of(&0_u8)),
+            (lock.into(), Extension::of(&(1_u8, lock))),
+            (
+                ObjectExtension { lag: Lag::covering(2 * MAX_LEAD_MS), ..marker }.into(),
+                Extension::of(&(0_u8, 8_u8)),
+            ),
+            (ObjectExtension { pinned_at, ..marker }.into(), Extension::of(&(2_u8, pin))),
+            (
+                ObjectExtension { lock, pinned_at, ..Default::default() }.into(),
+                Extension::of(&(3_u8, pin, lock)),
+            ),
+            (
+                ObjectExtension { lock, origin: pinned_at, ..Default::default() }.into(),
+                Extension::of(&(4_u8, pin, lock)),
+            ),
+        ] {
+            assert_eq!(Some::<Extension>(extension), stored);
+        }
+    }
+}
