@@ -75,7 +75,7 @@ impl Checksum {
             rebuild_skips: value,
             branches: table,
             maintenance: map,
-            released: set,
+            additions: table,
         }
         Self(sum.total.to_le_bytes())
     }

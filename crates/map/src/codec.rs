@@ -59,9 +59,9 @@ impl Map {
     pub fn encode(&self) -> Bytes {
         // Growing a buffer of megabytes step by step would touch three times as much memory.
         let expected_bytes = self.partition_count() as usize * AMPLE_BYTES_PER_PARTITION;
-        match self.released.is_empty() {
+        match self.additions.is_empty() {
             true => encode(self, expected_bytes),
-            false => encode(&(self, &self.released), expected_bytes),
+            false => encode(&(self, &self.additions), expected_bytes),
         }
     }
 
@@ -77,8 +77,8 @@ impl Map {
             (Format::V9, body) => decode::<Map9>(body).map(Self::from),
             (Format::V10, body) => match postcard::take_from_bytes::<Self>(body) {
                 Ok((map, [])) => Ok(map),
-                Ok((map, rest)) => Some(Self { released: decode(rest)?, ..map })
-                    .filter(|it| !it.released.is_empty())
+                Ok((map, rest)) => Some(Self { additions: decode(rest)?, ..map })
+                    .filter(|it| !it.additions.is_empty())
                     .ok_or(Undecodable::Corrupt),
                 Err(_) => Err(Undecodable::Corrupt),
             },

@@ -105,7 +105,7 @@ impl Change {
             | Self::AdmitBranch { .. }
             | Self::NoteUsage { .. }
             | Self::NoteDiverged { .. } => Level::FIRST,
-            Self::ListNode { .. } | Self::ReleaseDisk { .. } => Level::THIRD,
+            Self::ListNode { .. } | Self::ReleaseDisk { .. } => Level::FOURTH,
             Self::Configure { setting, .. } => setting.level(),
             // It brings the level of its entry back with it.
             Self::Recall(_) => Level::FIRST,

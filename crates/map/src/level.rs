@@ -19,10 +19,12 @@ impl Level {
     pub const FIRST: Self = Self(1);
     /// Tags on buckets.
     pub const BUCKET_TAGS: Self = Self(2);
-    /// What the fixes after release 0.2.0 add to the map and to messages.
+    /// What commit 13063706 added to the map and to messages. It is released, and so frozen.
     pub const THIRD: Self = Self(3);
+    /// What release 0.3.0 adds to the map, to messages and to the kinds of key.
+    pub const FOURTH: Self = Self(4);
     /// The highest that this build knows.
-    pub const LATEST: Self = Self::THIRD;
+    pub const LATEST: Self = Self::FOURTH;
 
     /// Fails unless a node that knows this level may work in a cluster that has `level`.
     pub fn covers(self, level: Self) -> Result<(), UnknownLevel> {

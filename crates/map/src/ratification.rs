@@ -18,7 +18,7 @@ pub enum VoterRole {
     Established,
     /// An operator declared all its disks lost, so it is not waited for.
     WrittenOff,
-    /// It has never started, and the cluster was founded to serve without it. From level 3.
+    /// It has never started, and the cluster was founded to serve without it. From level 4.
     Listed,
 }
 
@@ -26,7 +26,7 @@ impl Change {
     /// What puts the `nodes` of a new cluster in its first map, each by name, zone and address. They count
     /// from the start, unless the `first_nodes` that are to serve would then be no majority.
     pub fn founding(nodes: Vec<[String; 3]>, first_nodes: usize, level: Level) -> Vec<Self> {
-        let all_count = first_nodes > nodes.len() / 2 || level < Level::THIRD;
+        let all_count = first_nodes > nodes.len() / 2 || level < Level::FOURTH;
         let add = |[name, zone, address]: [String; 3]| match all_count {
             true => Self::PutNode { name, zone, address },
             false => Self::ListNode { name, zone, address },

@@ -307,7 +307,7 @@ pub enum NameFault {
     Empty,
     /// A zero ends the name in a version's key, and earlier releases count on there being no other.
     #[error(
-        "below feature level 3, a key with a zero byte cannot be written while versioning is enabled; \
+        "below feature level 4, a key with a zero byte cannot be written while versioning is enabled; \
          have the operator run `cairn admin raise-level`, or delete it as the version `null`"
     )]
     Unversionable,

@@ -21,7 +21,7 @@ pub struct ObjectExtension {
     pub pinned_at: Option<Position>,
     /// The write whose bytes it has, if it has been written again without a pin. It orders nothing.
     pub origin: Option<Position>,
-    /// It was dated by clocks that had gone back. Written only from [`cairn_map::Level::THIRD`] on.
+    /// It was dated by clocks that had gone back. Written only from [`cairn_map::Level::FOURTH`] on.
     pub lag: Option<Lag>,
 }
 

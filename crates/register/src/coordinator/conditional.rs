@@ -203,7 +203,7 @@ impl Registers {
             if self.needs_pin(finding, held.version, version)? {
                 attributes =
                     ObjectExtension::change(attributes, |it| it.pinned_at = finding.position());
-            } else if self.node.peek_map().active_level() >= Level::THIRD
+            } else if self.node.peek_map().active_level() >= Level::FOURTH
                 && !Position::of(held.version).is_on_one_put_with(Position::of(version))
             {
                 let origin = extension::origin(&attributes).unwrap_or(Position::of(held.version));

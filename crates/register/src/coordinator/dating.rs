@@ -182,7 +182,7 @@ impl Dating {
 fn note_lag(node: &Node, attributes: Attributes) -> Attributes {
     let date_ms = attributes.modified_ms;
     match node.before_leap_back_ms(date_ms) {
-        Some(left_ms) if node.peek_map().active_level() >= Level::THIRD => {
+        Some(left_ms) if node.peek_map().active_level() >= Level::FOURTH => {
             ObjectExtension::change(attributes, |it| it.lag = Lag::covering(left_ms - date_ms))
         }
         _ => attributes,

@@ -104,7 +104,7 @@ impl Handler<'_> {
                         &key,
                         route.versioning,
                         Position::of(version),
-                        cairn_map::Level::THIRD,
+                        cairn_map::Level::FOURTH,
                     )
                     .ok()?,
                 };

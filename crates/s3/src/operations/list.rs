@@ -95,7 +95,7 @@ impl Page {
     ) -> Option<String> {
         let (key, written) = (listing.next.as_ref()?, self.write_if_any(&next_marker(listing))?);
         let is_needed = self.query.delimiter.is_none() && written != *key;
-        Some(if is_needed && level >= Level::THIRD { opaque_marker(key) } else { written })
+        Some(if is_needed && level >= Level::FOURTH { opaque_marker(key) } else { written })
     }
 
     pub fn write_if_any(&self, key: &Option<String>) -> Option<String> {

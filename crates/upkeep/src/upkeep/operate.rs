@@ -184,7 +184,7 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
         Operation::Undrain(disks) => set_draining(disks, false),
         Operation::GiveUp(disks) => each(disks, &|disk| {
             let opened_at = map.disk(disk).map(|disk| disk.opened_at).unwrap_or_default();
-            match map.active_level() >= Level::THIRD {
+            match map.active_level() >= Level::FOURTH {
                 true => Change::ReleaseDisk { disk, opened_at },
                 false => Change::SetPresence { disk, opened_at, presence: Presence::GivenUp },
             }

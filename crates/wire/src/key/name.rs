@@ -38,6 +38,6 @@ pub fn checked(bucket: &Bucket, kind: Kind, name: &str, purpose: Purpose) -> Res
 /// Fails if `name` can get neither an object nor a delete marker in that mode. Earlier releases would
 /// take the versions of a name with a zero for those of a shorter one.
 pub fn check_mode(name: &[u8], mode: Versioning, level: Level) -> Result<(), Error> {
-    let is_writable = mode != Versioning::Enabled || level >= Level::THIRD || !name.contains(&0);
+    let is_writable = mode != Versioning::Enabled || level >= Level::FOURTH || !name.contains(&0);
     is_writable.then_some(()).ok_or(Error::BadName(NameFault::Unversionable))
 }

@@ -127,7 +127,7 @@ impl Question {
             | Self::CheckRegistry
             | Self::Usage(..)
             | Self::AreCommitted { .. } => Level::FIRST,
-            Self::WereAnswered { .. } | Self::Absences => Level::THIRD,
+            Self::WereAnswered { .. } | Self::Absences => Level::FOURTH,
         }
     }
 }
@@ -186,7 +186,7 @@ impl Answer {
             | Self::Held(..)
             | Self::Usage(..)
             | Self::Committed(..) => Level::FIRST,
-            Self::Absences(..) => Level::THIRD,
+            Self::Absences(..) => Level::FOURTH,
         }
     }
 }

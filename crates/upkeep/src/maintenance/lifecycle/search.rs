@@ -76,7 +76,7 @@ impl<'a> Search<'a> {
         let names = starts.map(|start| start.clone()..key::beyond(&start)).collect();
         let noncurrent = bucket.settings.lifecycle.in_force().filter(|it| it.noncurrent.is_some());
         let mut rivals = Vec::from_iter(noncurrent.map(|it| it.filter.clone()));
-        if rivals.len() < 2 || disk.node.peek_map().active_level() < Level::THIRD {
+        if rivals.len() < 2 || disk.node.peek_map().active_level() < Level::FOURTH {
             rivals.clear();
         }
         Self {

@@ -32,7 +32,7 @@ impl Host {
             lone.flat_map(|(&id, it)| it.keys.iter().map(move |(key, &at)| (id, key.clone(), at)))
                 .collect()
         });
-        if writes.is_empty() || map.active_level() < Level::THIRD {
+        if writes.is_empty() || map.active_level() < Level::FOURTH {
             return 0;
         }
         let may_run = |&node: &NodeId| {

@@ -134,7 +134,8 @@ impl<'a> Controller<'a> {
     /// This process may be younger than the silence of a disk.
     async fn consult_peers(&mut self) {
         let host = self.host;
-        if !self.liveness.began_after_a_silence() || host.node.map().active_level() < Level::THIRD {
+        if !self.liveness.began_after_a_silence() || host.node.map().active_level() < Level::FOURTH
+        {
             return;
         }
         let peers = self.liveness.reporting(&host.upkeep).map(|it| it.0);

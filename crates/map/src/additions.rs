@@ -1,0 +1,28 @@
+//! The parts of the map that [`Level::FOURTH`](crate::Level::FOURTH) has added.
+
+use imbl::OrdSet;
+use serde::{Deserialize, Serialize};
+
+use crate::DiskId;
+use crate::checksum::{Sum, Table};
+
+/// A snapshot ends with these only if one is set, and only a change of that level may set one. So
+/// until then, earlier releases read the same bytes and get the same checksum.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Additions {
+    /// See [`Map::is_released`](crate::Map::is_released).
+    pub released: OrdSet<DiskId>,
+}
+
+impl Additions {
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Table for Additions {
+    fn compare(&self, after: &Self, sum: &mut Sum) {
+        let Self { released } = self;
+        sum.set(released, &after.released);
+    }
+}
