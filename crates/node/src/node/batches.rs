@@ -152,7 +152,7 @@ impl Node {
         let mut serving = FuturesUnordered::from_iter(batch.into_iter().enumerate().map(serve));
         let collect = async {
             while let Some((nth, answer)) = serving.next().await {
-                bytes += answer.len();
+                bytes += answer.size_bytes();
                 answers[nth] = (bytes <= REPLY_BYTES).then_some(answer);
             }
         };

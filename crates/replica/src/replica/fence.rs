@@ -5,7 +5,7 @@ use cairn_interleave::RwLock;
 #[cfg(not(test))]
 use parking_lot::RwLock;
 
-pub struct Fence(RwLock<()>);
+pub(super) struct Fence(RwLock<()>);
 
 impl Fence {
     pub fn new() -> Self {

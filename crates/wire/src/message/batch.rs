@@ -21,7 +21,7 @@ impl BatchedAnswer {
         Self(response.encode().header)
     }
 
-    pub fn len(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         self.0.len()
     }
 
