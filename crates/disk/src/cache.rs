@@ -45,6 +45,11 @@ impl WriteCache {
         self.merged.lay_over(offset, bytes);
     }
 
+    /// Whether it has any of the `len` bytes from `offset` on.
+    pub fn touches(&self, offset: u64, len: usize) -> bool {
+        self.merged.touches(offset..offset + len as u64)
+    }
+
     /// Removes the first `completed` writes, and returns them oldest first.
     pub fn take_before(&mut self, completed: WriteCount) -> Vec<CachedWrite> {
         let count = completed.0.saturating_sub(self.removed);

@@ -66,6 +66,18 @@ impl Image {
         bytes
     }
 
+    /// The same without a copy, if they are all of one write.
+    pub(crate) fn share(&self, offset: u64, len: usize) -> Option<Bytes> {
+        let (start, piece) = self.pieces.get_prev(&offset)?;
+        let from = (offset - start) as usize;
+        (from + len <= piece.len()).then(|| piece.slice(from..from + len))
+    }
+
+    /// Whether anything was written within `span`.
+    pub(crate) fn touches(&self, span: Range<u64>) -> bool {
+        self.touching(span).next().is_some()
+    }
+
     /// The places that were written, in order.
     pub fn written(&self) -> impl ExactSizeIterator<Item = Range<u64>> {
         self.pieces.iter().map(|(&start, piece)| start..start + piece.len() as u64)
@@ -87,7 +99,10 @@ impl Image {
     }
 
     fn touching(&self, span: Range<u64>) -> impl Iterator<Item = (&u64, &Bytes)> {
-        let before_end = self.pieces.range(..span.end).rev();
-        before_end.take_while(move |(start, piece)| *start + piece.len() as u64 > span.start)
+        // An iterator of the map allocates twice, and most spans touch one piece or none.
+        let before = |end: u64| self.pieces.get_prev(&end.checked_sub(1)?);
+        let next = move |&(&start, _): &_| (start > span.start).then(|| before(start))?;
+        std::iter::successors(before(span.end), next)
+            .take_while(move |(start, piece)| *start + piece.len() as u64 > span.start)
     }
 }

@@ -286,6 +286,12 @@ impl SimDisk {
         if let Some(sector) = self.unreadable_sectors.range(self.sectors(offset, len)).next() {
             return Err(IoError(format!("sector {sector} is unreadable")));
         }
+        if fault.is_none()
+            && !self.cache.touches(offset, len)
+            && let Some(bytes) = self.medium.share(offset, len)
+        {
+            return Ok(bytes);
+        }
         let mut bytes = self.peek(offset, len);
         if let Some(fault) = fault {
             fault.corrupt(&mut bytes);

@@ -64,6 +64,11 @@ impl Counters {
         self.0.get(name).copied().unwrap_or(0)
     }
 
+    /// Each name, with its count.
+    pub fn iter(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        self.0.iter().map(|(name, times)| (*name, *times))
+    }
+
     /// Adds all of `other`.
     pub fn merge(&mut self, other: &Self) {
         for (name, times) in &other.0 {

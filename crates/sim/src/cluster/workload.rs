@@ -10,7 +10,7 @@ use cairn_cluster::{Address, ByteRange, Error, ListQuery, VersionId};
 use cairn_map::Versioning;
 
 use super::layout::{WINDOW_BYTES, ms};
-use super::machinery::{dice, executor};
+use super::machinery::{dice, executor, knobs};
 use super::{Client, World};
 
 /// How long objects get as a rule.
@@ -76,9 +76,9 @@ impl Workload {
             (Request::InPassingBucket, dice::one_of([0, 0, 0, 0, 6])),
         ];
         Self {
-            clients: dice::within(1..=5),
-            keys: dice::one_of([1, 2, 4, 12]),
-            think_time: dice::one_of([ms(300), ms(600), ms(2000)]),
+            clients: knobs::number("clients", dice::within(1..=5usize) as f64) as usize,
+            keys: knobs::number("keys", dice::one_of([1, 2, 4, 12]).into()) as usize,
+            think_time: knobs::time("think_ms", dice::one_of([ms(300), ms(600), ms(2000)])),
             longest_windows: USUAL_WINDOWS,
             mix: weights.into_iter().flat_map(|(request, weight)| vec![request; weight]).collect(),
         }

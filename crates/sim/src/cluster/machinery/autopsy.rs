@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
@@ -13,14 +14,23 @@ use parking_lot::Mutex;
 
 /// What a disk would hold if the power failed now, and took every unflushed write with it.
 pub struct Autopsy {
-    bench: Arc<Bench>,
-    store: Option<Handle>,
+    /// The disk as it was, so that a store which was closed can be opened again.
+    disk: SimDisk,
+    open: Mutex<Option<Arc<Open>>>,
+    /// Whether its store is no longer just as opening `disk` and listing it leaves one.
+    is_used: AtomicBool,
     /// What recovery found.
     pub opened: Result<Opened, OpenError>,
     /// The index, as far as it can be listed.
     pub entries: BTreeMap<Key, Stat>,
     /// Whether that is all of it.
     pub is_complete: bool,
+}
+
+/// A store on its bench.
+struct Open {
+    bench: Arc<Bench>,
+    store: Option<Handle>,
 }
 
 /// A disk that takes no time, and works only when asked to.
@@ -58,12 +68,12 @@ impl Bench {
 impl Autopsy {
     /// Recovers `disk`, and lists its index.
     pub(super) fn of(disk: SimDisk) -> Self {
-        Self::with(disk, Config::default())
+        Self { is_used: false.into(), ..Self::with(disk, Config::default()) }
     }
 
     /// The same, by a store with these settings.
     pub(super) fn with(disk: SimDisk, config: Config) -> Self {
-        let bench = Arc::new(Bench { disk: disk.into(), sink: None.into() });
+        let bench = Arc::new(Bench { disk: disk.clone().into(), sink: None.into() });
         let start = Handle::start(bench.clone(), Start::Existing, config, 0, drop);
         let started = bench.finish(start);
         let store = started.as_ref().ok().map(|(store, _)| store.clone());
@@ -77,12 +87,27 @@ impl Autopsy {
         let opened = started.map(|(_, opened)| opened);
         let is_complete =
             next.is_none() && store.as_ref().is_some_and(|it| it.lost_leaves() == Ok(0));
-        Self { bench, store, opened, entries, is_complete }
+        let open = Some(Arc::new(Open { bench, store })).into();
+        Self { disk, open, is_used: true.into(), opened, entries, is_complete }
+    }
+
+    /// Frees its store, unless that has been used. Most autopsies are asked only for their entries,
+    /// and a store is large enough to push all else out of the processor's caches.
+    pub(super) fn close_if_unused(&self) {
+        if !self.is_used.load(Relaxed) && self.opened.is_ok() {
+            self.open.lock().take();
+        }
+    }
+
+    fn open(&self) -> Arc<Open> {
+        self.is_used.store(true, Relaxed);
+        let again = || Self::of(self.disk.clone()).open();
+        self.open.lock().get_or_insert_with(again).clone()
     }
 
     /// Has its open store read from `disk` from now on.
     pub(super) fn running_on(self, disk: SimDisk) -> Self {
-        *self.bench.disk.lock() = disk;
+        *self.open().bench.disk.lock() = disk;
         self
     }
 
@@ -90,7 +115,10 @@ impl Autopsy {
     pub fn stat(&self, key: &Key) -> Option<Stat> {
         match self.is_complete {
             true => self.entries.get(key).copied(),
-            false => self.bench.finish(self.store.as_ref()?.stat(key.clone())).ok()?,
+            false => {
+                let Open { bench, store } = &*self.open();
+                bench.finish(store.as_ref()?.stat(key.clone())).ok()?
+            }
         }
     }
 
@@ -108,10 +136,11 @@ impl Autopsy {
     /// Whether `stores` have every byte of `entry` of `key` between them.
     pub fn make_whole(stores: &[Arc<Self>], key: &Key, entry: Stat) -> bool {
         let read = |store: &Arc<Self>, range, metadata| {
-            let reader = store.bench.finish(store.store.as_ref()?.open(key.clone())).ok()??;
+            let Open { bench, store } = &*store.open();
+            let reader = bench.finish(store.as_ref()?.open(key.clone())).ok()??;
             let reader = Some(reader).filter(|it| it.stat().version == entry.version)?;
             let span = Span { range, metadata, priority: Priority::Foreground };
-            store.bench.finish(reader.read(span)).ok()
+            bench.finish(reader.read(span)).ok()
         };
         let scraps = Vec::from_iter(stores.iter().flat_map(|it| it.scraps(key, entry)));
         let mut offset = 0;
@@ -142,13 +171,14 @@ impl Autopsy {
 
     /// The metadata and the body under `key`, if there is an object and all of it can be read.
     pub fn read(&self, key: &Key) -> Option<(Bytes, Vec<u8>)> {
-        let reader = self.bench.finish(self.store.as_ref()?.open(key.clone())).ok()??;
+        let Open { bench, store } = &*self.open();
+        let reader = bench.finish(store.as_ref()?.open(key.clone())).ok()??;
         let size_bytes = reader.stat().object?.size_bytes;
         let mut body = Vec::new();
         loop {
             let range = body.len() as u64..size_bytes;
             let span = Span { range, metadata: true, priority: Priority::Foreground };
-            let piece = self.bench.finish(reader.read(span)).ok()?;
+            let piece = bench.finish(reader.read(span)).ok()?;
             piece.blocks.iter().for_each(|block| body.extend(block.bytes()));
             if body.len() as u64 >= size_bytes {
                 return Some((piece.metadata?, body));
@@ -157,7 +187,7 @@ impl Autopsy {
     }
 }
 
-impl Drop for Autopsy {
+impl Drop for Open {
     /// The sink holds the store, which holds the bench.
     fn drop(&mut self) {
         self.bench.sink.lock().take();

@@ -15,8 +15,12 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Autopsy, executor};
 
-/// How many autopsies are kept, in case they are wanted again.
-const KEPT_AUTOPSIES: usize = 1024;
+/// How many autopsies are kept, in case they are wanted again. A check goes through all states once
+/// for each key, so in a run with more states than this it finds none kept.
+const KEPT_AUTOPSIES: usize = 16_384;
+
+/// How many of the latest keep their stores open, even if nothing has been read from them.
+const KEPT_STORES: usize = 4;
 
 /// About how many polls of a task take as long as one autopsy.
 const STEPS_AN_AUTOPSY: u64 = 100;
@@ -152,6 +156,7 @@ fn recall(known: &mut Option<Weak<Autopsy>>, take: impl FnOnce() -> Autopsy) -> 
         RECENT.with_borrow_mut(|recent| {
             recent.push_front(autopsy.clone());
             recent.truncate(KEPT_AUTOPSIES);
+            recent.get(KEPT_STORES).inspect(|it| it.close_if_unused());
         });
         autopsy
     })

@@ -3,7 +3,7 @@
 //! Its state is thread-local, so that handles to it are plain ids: they can be `Send`, as the
 //! cluster's traits demand, and cannot form cycles that would outlive the run.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::future::Future;
 use std::pin::Pin;
@@ -86,6 +86,7 @@ struct Executor {
 
 thread_local! {
     static EXECUTOR: RefCell<Executor> = RefCell::default();
+    static STEPS_SPENT: Cell<u64> = const { Cell::new(0) };
 }
 
 /// Nothing that runs foreign code, such as dropping a future or a waker, may happen inside.
@@ -108,6 +109,7 @@ pub fn run(
     main: impl Future<Output = Result<(), Violation>> + 'static,
 ) -> Result<Passed, Violation> {
     let _teardown = Teardown;
+    STEPS_SPENT.set(0);
     dice::seed(run.seed);
     trace::begin(run.trace);
     Process::start("sim".into()).spawn(async {
@@ -422,8 +424,14 @@ pub fn limit_steps(steps: u64) {
     with(|executor| executor.steps_left = Some(steps));
 }
 
+/// How many steps this run has taken, or this thread's last.
+pub fn steps_spent() -> u64 {
+    STEPS_SPENT.get()
+}
+
 /// Counts work that costs about as much as so many polls.
 pub(super) fn spend(steps: u64) {
+    STEPS_SPENT.set(STEPS_SPENT.get() + steps);
     let is_spent = with(|executor| {
         executor.steps_left = executor.steps_left.map(|left| left.saturating_sub(steps));
         executor.steps_left == Some(0)

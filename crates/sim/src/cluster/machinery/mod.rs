@@ -7,6 +7,7 @@ mod contents;
 pub mod dice;
 mod drive;
 pub mod executor;
+pub mod knobs;
 mod network;
 mod registry;
 mod runtime;

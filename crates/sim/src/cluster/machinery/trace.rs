@@ -56,6 +56,11 @@ pub(super) fn end() -> Passed {
     Passed { counters: COUNTERS.take(), trace_hash }
 }
 
+/// The trace hash so far, or that of this thread's last run.
+pub fn hash() -> u64 {
+    HASH.get()
+}
+
 /// Makes `word` part of the trace hash.
 pub fn absorb(word: u64) {
     HASH.set((HASH.get().rotate_left(23) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15));
@@ -74,6 +79,11 @@ pub fn count(name: &'static str) {
 /// Counts `name` so many times.
 pub fn add(name: &'static str, times: u64) {
     COUNTERS.with_borrow_mut(|counters| counters.add(name, times));
+}
+
+/// All that has been counted in this run, or in this thread's last if that failed.
+pub fn counters() -> Counters {
+    COUNTERS.with_borrow(Clone::clone)
 }
 
 /// How often `name` has been counted in this run.
