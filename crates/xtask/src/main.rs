@@ -5,6 +5,7 @@ mod bench;
 mod compare;
 mod deb;
 mod full_disks;
+mod hunt;
 mod store;
 mod tests;
 
@@ -38,6 +39,8 @@ enum Task {
     FullDisks(full_disks::FullDisks),
     /// Measures a fresh Cairn cluster, and any other stores, on `thumbnails` and `archive`.
     Compare(compare::Compare),
+    /// Runs fresh seeds of every simulation, and prints how to replay each that fails.
+    Hunt(hunt::Hunt),
     /// Runs random faults against real processes under load, and checks every promise.
     Soak(Soak),
     /// Checks every promise from outside, with a harness that shares no code with Cairn.
@@ -74,6 +77,7 @@ fn main() -> Result<()> {
         Task::Bench(bench) => bench.run(),
         Task::FullDisks(runs) => runs.run(),
         Task::Compare(compare) => compare.run(),
+        Task::Hunt(hunt) => hunt.run(),
         Task::Soak(options) => debian::install().and_then(|()| soak(options)),
         Task::Audit(audit) => audit.run(),
         Task::Deb(deb) => deb.run(),

@@ -10,6 +10,7 @@ use cairn_cluster::{Address, ByteRange, Error, ListQuery, VersionId};
 use cairn_map::Versioning;
 
 use super::layout::{WINDOW_BYTES, ms};
+use super::machinery::tapes::{self, Lane};
 use super::machinery::{dice, executor, knobs};
 use super::{Client, World};
 
@@ -127,16 +128,20 @@ impl Workload {
     /// Keeps its clients busy for as long as `goes_on`. Requests in flight then are left to end.
     pub async fn run(&self, world: &Rc<World>, goes_on: impl Fn() -> bool) {
         tracing::info!("{self:?}");
-        let client = |_| async {
-            while goes_on() {
-                let mut client = world.client(world.any_machine().id);
-                if dice::chance(0.03) {
-                    client = client.hanging_up_after(dice::up_to(ms(100)));
-                }
-                // Its node may be paused for long, and the others should not go idle for that.
-                executor::timeout(dice::one_of([ms(100), ms(1000)]), self.request(world, &client))
-                    .await;
-                executor::sleep(dice::up_to(self.think_time)).await;
+        let request_and_think = || async {
+            let mut client = world.client(world.any_machine().id);
+            if dice::chance(0.03) {
+                client = client.hanging_up_after(dice::up_to(ms(100)));
+            }
+            // Its node may be paused for long, and the others should not go idle for that.
+            executor::timeout(dice::one_of([ms(100), ms(1000)]), self.request(world, &client))
+                .await;
+            executor::sleep(dice::up_to(self.think_time)).await;
+        };
+        let (goes_on, request_and_think) = (&goes_on, &request_and_think);
+        let client = |client| async move {
+            for request in (0..).take_while(|_| goes_on()) {
+                tapes::in_lane(Lane::Request(client, request), request_and_think()).await;
             }
         };
         let mut clients: futures::stream::FuturesUnordered<_> =

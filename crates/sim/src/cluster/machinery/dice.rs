@@ -4,15 +4,33 @@ use std::cell::RefCell;
 use std::time::Duration;
 
 use rand::distr::uniform::{SampleRange, SampleUniform};
-use rand::{Rng, SeedableRng};
+use rand::{Rng, RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
+use super::tapes;
+
 thread_local! {
-    static DICE: RefCell<Xoshiro256PlusPlus> = RefCell::new(Xoshiro256PlusPlus::seed_from_u64(0));
+    static DICE: RefCell<Dice> = RefCell::new(Dice(Xoshiro256PlusPlus::seed_from_u64(0)));
+}
+
+struct Dice(Xoshiro256PlusPlus);
+
+impl RngCore for Dice {
+    fn next_u32(&mut self) -> u32 {
+        (self.next_u64() >> 32) as u32
+    }
+
+    fn next_u64(&mut self) -> u64 {
+        tapes::throw(|| self.0.next_u64())
+    }
+
+    fn fill_bytes(&mut self, bytes: &mut [u8]) {
+        rand::rand_core::impls::fill_bytes_via_next(self, bytes);
+    }
 }
 
 pub(super) fn seed(seed: u64) {
-    DICE.set(Xoshiro256PlusPlus::seed_from_u64(seed));
+    DICE.set(Dice(Xoshiro256PlusPlus::seed_from_u64(seed ^ tapes::salt())));
 }
 
 /// Sixty-four random bits.

@@ -3,6 +3,7 @@
 //! With none overridden, a seed draws just what it would without this.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
@@ -11,10 +12,38 @@ use super::dice;
 /// A knob's name, and the values from which it is drawn evenly.
 pub type Forced = (String, Vec<f64>);
 
+/// Every knob.
+pub const NAMES: &[&str] = &[
+    "behind_ms",
+    "clients",
+    "drive_ms",
+    "drives",
+    "fault_ms",
+    "gap_ms",
+    "index_cache",
+    "keys",
+    "loss",
+    "memtable",
+    "never_restored",
+    "nodes",
+    "partitions",
+    "reckless",
+    "scrub_ms",
+    "seal_ms",
+    "share",
+    "stall",
+    "stall_ms",
+    "storm_ms",
+    "straggle",
+    "think_ms",
+    "timeout_ms",
+    "undoing",
+];
+
 static FORCED: OnceLock<Vec<Forced>> = OnceLock::new();
 
 thread_local! {
-    static DRAWN: RefCell<Vec<(&'static str, f64)>> = RefCell::default();
+    static DRAWN: RefCell<BTreeMap<&'static str, f64>> = RefCell::default();
 }
 
 /// Holds for every run of this process.
@@ -23,15 +52,16 @@ pub fn force(forced: Vec<Forced>) {
 }
 
 /// What has been drawn on this thread since it last asked.
-pub fn take_drawn() -> Vec<(&'static str, f64)> {
+pub fn take_drawn() -> BTreeMap<&'static str, f64> {
     DRAWN.take()
 }
 
 /// The `usual` value, unless the knob is forced.
 pub fn number(name: &'static str, usual: f64) -> f64 {
+    debug_assert!(NAMES.contains(&name), "{name} is not among the knobs");
     let forced = FORCED.get().and_then(|all| all.iter().find(|it| it.0 == name));
     let value = forced.and_then(|it| dice::pick(&it.1)).map_or(usual, |it| *it);
-    DRAWN.with_borrow_mut(|drawn| drawn.push((name, value)));
+    DRAWN.with_borrow_mut(|drawn| drawn.insert(name, value));
     value
 }
 

@@ -11,6 +11,7 @@ pub mod knobs;
 mod network;
 mod registry;
 mod runtime;
+pub mod tapes;
 pub mod trace;
 
 pub use autopsy::Autopsy;
