@@ -12,39 +12,40 @@ const MAX_DEPTH: usize = 16;
 /// An element's name, and those of the elements that it may hold.
 type Container = (&'static str, &'static [&'static str]);
 
-/// The roots and the lists. `s3s` skips all else in them, and so would leave a part that is
-/// misspelled out of its object. In a lifecycle rule it skips text, and would apply `<Filter>a/</Filter>` to all.
-const CONTAINERS: [Container; 16] = [
-    ("AccessControlList", &["Grant"]),
-    ("AccessControlPolicy", &["AccessControlList", "Owner"]),
-    ("And", &["ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
-    ("CORSConfiguration", &["CORSRule"]),
-    ("CompleteMultipartUpload", &["Part"]),
-    ("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint"]),
-    ("Delete", &["Object", "Quiet"]),
-    ("Filter", &["And", "ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
-    ("LegalHold", &["Status"]),
-    ("LifecycleConfiguration", &["Rule"]),
-    ("ObjectLockConfiguration", &["ObjectLockEnabled", "Rule"]),
-    ("Retention", &["Mode", "RetainUntilDate"]),
-    (
-        "Rule",
-        &[
-            "AbortIncompleteMultipartUpload",
-            "DefaultRetention",
-            "Expiration",
-            "Filter",
-            "ID",
-            "NoncurrentVersionExpiration",
-            "NoncurrentVersionTransition",
-            "Prefix",
-            "Status",
-            "Transition",
-        ],
-    ),
-    ("TagSet", &["Tag"]),
-    ("Tagging", &["TagSet"]),
-    ("VersioningConfiguration", &["MfaDelete", "Status"]),
+/// For each document, its root and then its lists. One name may mean different things under two roots.
+///
+/// `s3s` skips all else in these, and so would leave a part that is misspelled out of its object. In a
+/// lifecycle rule it skips text, and would apply `<Filter>a/</Filter>` to all.
+const DOCUMENTS: &[&[Container]] = &[
+    &[("AccessControlPolicy", &["AccessControlList", "Owner"]), ("AccessControlList", &["Grant"])],
+    &[("CORSConfiguration", &["CORSRule"])],
+    &[("CompleteMultipartUpload", &["Part"])],
+    &[("CreateBucketConfiguration", &["Bucket", "Location", "LocationConstraint"])],
+    &[("Delete", &["Object", "Quiet"])],
+    &[("LegalHold", &["Status"])],
+    &[
+        ("LifecycleConfiguration", &["Rule"]),
+        (
+            "Rule",
+            &[
+                "AbortIncompleteMultipartUpload",
+                "Expiration",
+                "Filter",
+                "ID",
+                "NoncurrentVersionExpiration",
+                "NoncurrentVersionTransition",
+                "Prefix",
+                "Status",
+                "Transition",
+            ],
+        ),
+        ("Filter", &["And", "ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
+        ("And", &["ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
+    ],
+    &[("ObjectLockConfiguration", &["ObjectLockEnabled", "Rule"]), ("Rule", &["DefaultRetention"])],
+    &[("Retention", &["Mode", "RetainUntilDate"])],
+    &[("Tagging", &["TagSet"]), ("TagSet", &["Tag"])],
+    &[("VersioningConfiguration", &["MfaDelete", "Status"])],
 ];
 
 /// `s3s` reads only their leading digits, and so would take `5e3` for 5.
@@ -78,7 +79,7 @@ pub fn check(xml: &[u8]) -> S3Result<()> {
     reader.config_mut().expand_empty_elements = true;
     // For each open element, the container that it is, if any.
     let mut open: Vec<Option<Container>> = Vec::new();
-    let mut is_declared = false;
+    let (mut is_declared, mut containers): (_, &[Container]) = (false, &[]);
     loop {
         match (reader.read_event().map_err(|_| malformed())?, open.last().copied().flatten()) {
             (Event::Eof, _) => return Ok(()),
@@ -110,15 +111,22 @@ pub fn check(xml: &[u8]) -> S3Result<()> {
             }
             (Event::Start(_), _) if open.len() == MAX_DEPTH => return Err(malformed()),
             (Event::Start(start), _) => {
+                if open.is_empty() {
+                    containers = containers_under(&start);
+                }
                 match NUMBERS.into_iter().find(|name| is_named(&start, name)) {
                     Some(name) => read_number(&mut reader, name)?,
-                    None => open.push(CONTAINERS.into_iter().find(|it| is_named(&start, it.0))),
+                    None => open.push(containers.iter().copied().find(|it| is_named(&start, it.0))),
                 }
             }
             (Event::End(_), _) => drop(open.pop()),
             _ => {}
         }
     }
+}
+
+fn containers_under(root: &BytesStart<'_>) -> &'static [Container] {
+    DOCUMENTS.iter().copied().find(|it| is_named(root, it[0].0)).unwrap_or_default()
 }
 
 /// `s3s` reads everything as UTF-8, and so would delete `é` for the Latin-1 key `Ã©`.
@@ -157,4 +165,23 @@ fn misplaced_in((name, children): Container) -> S3Error {
 
 fn malformed() -> S3Error {
     s3_error!(MalformedXML, "the XML is not well formed, or is nested too deeply")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_a_rule_may_hold_depends_on_its_root() {
+        let roots =
+            ["LifecycleConfiguration", "ObjectLockConfiguration", "ReplicationConfiguration"];
+        let passes = |child: &str| {
+            roots.map(|root| {
+                check(format!("<{root}><Rule><{child}/></Rule></{root}>").as_bytes()).is_ok()
+            })
+        };
+        assert_eq!(passes("Expiration"), [true, false, true]);
+        assert_eq!(passes("DefaultRetention"), [false, true, true]);
+        assert_eq!(passes("Destination"), [false, false, true]);
+    }
 }
