@@ -1,6 +1,7 @@
 //! The etcd registry while its connections fail, and etcd itself goes on.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use cairn_map::registry::{Error, Etcd, EtcdConfig, Registry};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
@@ -106,5 +107,30 @@ async fn a_node_starts_though_proxies_hold_the_ports_of_lost_members() {
             "it waits for members that etcd no longer has"
         );
         assert!(patiently(async || starting.shows_restarts().await).await.0.unwrap());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_watch_that_is_given_up_ends_in_etcd_too() {
+    let etcd = EtcdCluster::start();
+    let registry = Etcd::new(&etcd.config("/cairn")).unwrap();
+    let head = founded(&registry).await;
+    let watchers_of = |url: &String| {
+        let page = ureq::get(format!("{url}/metrics")).call().unwrap().body_mut().read_to_string();
+        let gauge = |it: &str| it.strip_prefix("etcd_debugging_mvcc_watcher_total ")?.parse().ok();
+        page.unwrap().lines().find_map::<usize, _>(gauge).unwrap()
+    };
+    let until_there_are = async |wanted: usize| {
+        while etcd.endpoints().iter().map(watchers_of).sum::<usize>() != wanted {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    for _ in 0..3 {
+        tokio::select! {
+            tail = registry.watch(head) => panic!("etcd shows no watch, which gave {tail:?}"),
+            () = until_there_are(1) => {}
+        }
+        let ended = tokio::time::timeout(Duration::from_secs(60), until_there_are(0)).await;
+        assert!(ended.is_ok(), "etcd keeps the watch");
     }
 }

@@ -34,7 +34,7 @@ impl Map {
 
     /// A clone of its node may have lacked it, or its drive have read as zeros.
     fn is_missed(&self, disk: &Disk) -> bool {
-        self.active_level() >= Level::THIRD
+        self.active_level() >= Level::FOURTH
             && disk.presence == Presence::Lost(Loss::Blank)
             && self.disk_at(disk.node, &disk.path).is_none()
             && !disk.draining

@@ -4,16 +4,16 @@
 //! position; on anything else, a plain read decides and the watch is made again.
 
 use tokio::sync::watch;
-use tonic::Streaming;
 
 use super::Etcd;
+use super::client::Replies;
 use super::messages::{CreateWatch, Watch, WatchReply};
 use crate::registry::{Entry, Error, Position, Tail, WATCH_TIMEOUT};
 
 pub(super) struct Subscription {
     /// Everything after this is still to come.
     position: Position,
-    replies: Streaming<WatchReply>,
+    replies: Replies<WatchReply>,
     failovers: watch::Receiver<usize>,
 }
 
@@ -69,7 +69,7 @@ impl Etcd {
         let mut entries = Vec::new();
         while entries.is_empty() {
             let reply = tokio::select! {
-                reply = subscription.replies.message() => reply.ok()??,
+                reply = subscription.replies.stream.message() => reply.ok()??,
                 _ = subscription.failovers.changed() => return None,
             };
             if reply.canceled {
