@@ -146,7 +146,10 @@ fn build(profdata: Option<&Path>) -> Result<PathBuf> {
 }
 
 fn build_in(folder: &Path, flag: &str) -> Result<PathBuf> {
+    // With both a profile and thin LTO, rustc 1.95 crashes.
+    let lto = if flag.is_empty() { "thin" } else { "off" };
     run(cargo()
+        .env("CARGO_PROFILE_RELEASE_LTO", lto)
         .args(["build", "--release", "--package", "cairn-sim", "--bin", "cairn-sim"])
         .args(["--target", "host-tuple", "--target-dir"])
         .arg(folder)
