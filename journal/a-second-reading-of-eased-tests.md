@@ -9,7 +9,7 @@ It is independent of the work that it judges. Nothing was built or run, so every
 
 | Argument | Verdict |
 |---|---|
-| [A Version 2 link](bugs/a-version-2-link-carries-unsigned-conditions.md#what-is-left) | **Stands**, while plain links must work. The bytes are the same, and a test checks that for puts. That `presigned_v2` is on by default is a choice, which the proof does not cover. |
+| [A Version 2 link](bugs/a-version-2-link-carries-unsigned-conditions.md#version-2-is-now-off) | **Stands**, while plain links must work. The bytes are the same, and a test checks that for puts. That `presigned_v2` is on by default is a choice, which the proof does not cover. |
 | [A backup of 0.1.0](bugs/a-backup-of-0-1-0-diverges.md#what-is-left) | **Holds only for images that differ.** To merge equal ones undoes nothing. Left to try: admit the disks if all have answered the roll call, and all that hold each partition have the same entries. Keep the doubt, and put their writes on record, so that a late disk still diverges. One unfinished write would still need the operator's word. No test restores such a backup. |
 | [The last wrong clock](bugs/the-last-wrong-clock-decides-dates.md#what-is-left) | No date is right in both runs. As the entry says, that is no proof. Left to try: 503 for every contested date. |
 | [A host that names a bucket](bugs/a-host-names-a-bucket-with-no-domain.md#what-is-left) | The requests are the same, but both may get an error. Left to try: refuse also when the path begins with the host's bucket. Such a cluster is already told to set `s3.domain`. |

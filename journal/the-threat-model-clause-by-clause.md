@@ -69,7 +69,7 @@ The new ones were run. Of the others, some were read and the rest were matched b
 | The metrics and health name nodes and disks | `the_metrics_tell_anybody_of_the_disks_and_the_load` |
 | A put outlasts its link, and replaces a newer object | `a_presigned_put_that_began_in_time_ends_after_its_link`, now with **a newer object** |
 | A revocation stops a put, but no download | `a_body_that_is_held_back_does_not_outlast_its_right`, `a_download_outlasts_its_key` |
-| Version 2 signs no condition or lock | `a_version_2_link_for_a_condition_or_a_lock_has_the_signature_of_a_plain_one`, `known_issue_the_holder_of_a_version_2_link_can_drop_its_condition` |
+| Version 2 signs no condition or lock | `a_version_2_link_for_a_condition_or_a_lock_has_the_signature_of_a_plain_one`, `defaults.Links` |
 | A write that carries one is refused | `a_write_cannot_carry_a_condition_which_its_holder_could_drop`, `a_link_cannot_be_about_a_lock` |
 | The holder of a put may choose a harmless type | `the_holder_of_a_presigned_put_cannot_choose_how_browsers_treat_the_object` |
 | A bucket's name can stop keys for all buckets, but not at a listed host | **`known_issue_a_tenants_bucket_that_is_named_after_the_host_stops_writes`**, `known_issue_a_bucket_with_no_owner_that_is_named_after_the_host_stops_reads`, **`no_bucket_stops_requests_at_a_name_that_is_listed_as_the_clusters_own`** |

@@ -90,6 +90,8 @@ def connect(cluster: Any, threads: int) -> Client:
         config=Config(max_pool_connections=threads, request_checksum_calculation="when_required", retries={"mode": "standard"}),
     )
 
+    s3.unlisted = set(ask_admin(cluster, "/v1/status").get("unlisted_buckets", []))
+
     # boto3's own parameters would drop an `Expires` that is no date, so headers are passed as they are.
     def take_headers(params: dict[str, Any], context: dict[str, Any], **_: Any) -> None:
         context["headers"] = params.pop("Headers", {})
@@ -186,7 +188,9 @@ def copy_object(old: Client, new: Client, at: dict[str, str], mirror: bool) -> s
 
 
 def is_public(s3: Client, bucket: str) -> bool:
-    return any(grant["Grantee"].get("URI", "").endswith("/AllUsers") for grant in s3.get_bucket_acl(Bucket=bucket)["Grants"])
+    """The ACL of an unlisted bucket reads as public too, but to copy that would let anybody list it."""
+    grants = s3.get_bucket_acl(Bucket=bucket)["Grants"]
+    return bucket not in s3.unlisted and any(grant["Grantee"].get("URI", "").endswith("/AllUsers") for grant in grants)
 
 
 def settings(s3: Client, bucket: str) -> tuple[bool, Any]:

@@ -421,8 +421,10 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | fixed |
-| [A bucket at its quota can fill the cluster with empty uploads](uploads-pass-the-quota.md) | open |
-| [Four small gaps in links and rights](small-gaps-in-rights.md) | open |
+| [A bucket at its quota can fill the cluster with empty uploads](uploads-pass-the-quota.md) | fixed |
+| [Four small gaps in links and rights](small-gaps-in-rights.md) | partly fixed |
+| [A page in one bucket can read another bucket's pages](pages-share-an-origin.md) | fixed |
+| [A composite checksum and an unlisted bucket's ACL mislead S3's tools](two-answers-unlike-amazons.md) | fixed |
 | [A move by s5cmd copies one object and deletes another](a-plus-in-a-copys-source.md) | fixed |
 | [A key that creates and removes buckets makes the map grow without end](removed-buckets-add-up.md) | **partly fixed** |
 | [A console link reads another owner's object after its bucket's name is reused](a-console-link-outlives-its-bucket.md) | fixed |
@@ -445,7 +447,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Requests do what a policy denies, beside their own action](requests-need-fewer-actions-than-they-use.md) | fixed |
 | [With TLS, the limit on connections cuts off requests that are running](tls-limit-cuts-off-running-requests.md) | fixed |
 | [A policy takes a list for an object](a-policy-takes-a-list-for-an-object.md) | fixed |
-| [A Version 2 link honours conditions that it does not sign](a-version-2-link-carries-unsigned-conditions.md) | **partly fixed** |
+| [A Version 2 link honours conditions that it does not sign](a-version-2-link-carries-unsigned-conditions.md) | fixed |
 | [One bucket's changes fail other buckets' conditional writes](one-buckets-changes-fail-other-buckets-writes.md) | fixed |
 | [One key's overlapping changes slip past the lull, and starve others](overlapping-changes-slip-past-the-lull.md) | fixed |
 

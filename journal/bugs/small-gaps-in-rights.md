@@ -1,6 +1,6 @@
 # Four small gaps in links and rights
 
-Kind: security. Status: open. Found by: a tester of rights.
+Kind: security. Status: partly fixed. Found by: a tester of rights.
 
 **How it showed.**
 
@@ -9,6 +9,8 @@ Kind: security. Status: open. Found by: a tester of rights.
 - A repeated `revoke-key` never exits with 0, even if the first run asked to be repeated.
 - `withdraw ID '*'` does not say that the key still owns the buckets that it made.
 
-**Cause.** `mc` deletes the bucket's policy, which succeeds as there is none, and leaves the ACL alone. Version 2 signs neither `?attributes` nor the length. A key that has been revoked is refused like one that never was, though only once its revocation is in force. A creator's right is a grant on that bucket, apart from the one on `'*'`. No fix was tried.
+**Cause.** `mc` deletes the bucket's policy, which succeeds as there is none, and leaves the ACL alone. Version 2 signs neither `?attributes` nor the length. A key that has been revoked is refused like one that never was, though only once its revocation is in force. A creator's right is a grant on that bucket, apart from the one on `'*'`.
 
-**Test.** `known_issue_a_version_2_link_for_attributes_gives_the_object`, `known_issue_a_version_2_link_for_one_length_takes_another`. The other three gaps have no test.
+**Fix.** [Version 2 is off](a-version-2-link-carries-unsigned-conditions.md#version-2-is-now-off). A repeated `revoke-key` succeeds once the revocation is in force and on most nodes' disks; an id that was never a key is still refused. `withdraw` names the buckets that are left.
+
+**Test.** `defaults.Links` and `defaults.Rights`.

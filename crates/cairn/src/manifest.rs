@@ -16,7 +16,7 @@ pub struct Manifest {
     pub access_key: String,
     /// That key's secret.
     pub secret_key: String,
-    /// What requests must be signed for.
+    /// What clients should sign their requests for.
     pub region: String,
     /// What the admin endpoint asks for.
     pub admin_token: String,
@@ -73,12 +73,19 @@ impl Manifest {
         Ok(Self {
             access_key: key.id.clone(),
             secret_key: key.secret.clone(),
-            region: config.s3.region.clone(),
+            region: config.s3.region_for_clients().into(),
             admin_token: config.admin_token()?,
             authority_file: config.authority_file(),
             nodes,
             other_pid_files: Vec::new(),
         })
+    }
+
+    /// Keeps the region of the file in `folder` if that is still the nodes' own, as they may run a
+    /// release that takes no other.
+    pub(crate) fn keeping_region_in(self, folder: &Path, config: &Config) -> Self {
+        let old = Self::load(folder).ok().filter(|it| it.region == config.s3.region);
+        Self { region: old.map_or(self.region, |it| it.region), ..self }
     }
 
     /// Reads the file at `path`, or the one in that folder.

@@ -176,10 +176,14 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     for (machine, config) in machines.iter().zip(&configs) {
         bundles::write(&out.join("machines").join(&machine.name), &file_of(machine), config)?;
     }
-    Manifest::new(&founding.key, config, nodes)?.save(&out)?;
+    let manifest = Manifest::new(&founding.key, config, nodes)?.keeping_region_in(&out, config);
+    manifest.save(&out)?;
 
     warnings::of(&machines, &configs).for_each(|warning| eprintln!("Warning: {warning}.\n"));
     say_what_is_next(&out, is_new, &added, &revised);
+    if is_new {
+        println!("\nGive clients the region {0}, as in AWS_DEFAULT_REGION={0}.", manifest.region);
+    }
     let out = out.display();
     let (choice, other) = match (is_new, args.never_restored) {
         (true, false) => (WAITS_AFTER_A_POWER_CUT, true),

@@ -165,6 +165,11 @@ impl Checksum {
         }
     }
 
+    /// The same digest, to be written with no count of parts after it.
+    pub fn without_count(self) -> Self {
+        Self { parts: 0, ..self }
+    }
+
     /// The one that a request's headers carry, if any.
     pub fn in_headers(headers: &HeaderMap) -> S3Result<Option<Self>> {
         let mut found = Algorithm::ALL.into_iter().filter_map(|algorithm| {

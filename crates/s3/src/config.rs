@@ -10,11 +10,17 @@ use crate::Limits;
 /// What an open connection takes, whatever it does.
 const CONNECTION_BYTES: u64 = 24 * 1024;
 
+/// The region that S3 names by leaving the name out.
+pub(crate) const UNNAMED_REGION: &str = "us-east-1";
+/// Every cluster answers for this one too. boto3 and the AWS CLI 1 presign with Version 4 there
+/// unasked, and tools that check a region's name know it.
+pub(crate) const VERSION_4_REGION: &str = "us-east-2";
+
 /// The front door's settings: the `[s3]` table of a node's configuration.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// The region that requests must be signed for.
+    /// The region that requests must be signed for, unless it is `us-east-2`.
     pub region: String,
     /// If set, a request to the host `BUCKET.DOMAIN` names its bucket that way.
     ///
@@ -22,9 +28,12 @@ pub struct Config {
     /// bucket in the path. No gain was measured, and the only journal entry is of a bug:
     /// `journal/bugs/a-host-in-another-spelling.md`.
     pub domain: Option<String>,
-    /// Whether presigned URLs may use Signature Version 2, as the AWS CLI 1 and boto3 do unless
-    /// told otherwise. Nothing else may ever use it.
-    pub presigned_v2: bool,
+    /// Whether presigned URLs and forms may use Signature Version 2. Nothing else may ever use it.
+    ///
+    /// Off by default from feature level 4 on, as a link's holder can drop what that version does not
+    /// sign. Turn it on for clients that can sign in no other way. See
+    /// `journal/bugs/a-version-2-link-carries-unsigned-conditions.md`.
+    pub presigned_v2: Option<bool>,
     /// The addresses of proxies that hold an upload back until it is whole, and say in `X-Forwarded-Age`
     /// for how long. From anybody else that header could revive an expired link.
     pub buffering_proxies: Vec<IpAddr>,
@@ -47,9 +56,9 @@ pub struct Config {
 impl Default for Config {
     fn default() -> Self {
         Self {
-            region: "us-east-1".into(),
+            region: UNNAMED_REGION.into(),
             domain: None,
-            presigned_v2: true,
+            presigned_v2: None,
             buffering_proxies: Vec::new(),
             max_connections: 8192,
             max_connections_per_address: 6144,
@@ -88,6 +97,16 @@ impl Config {
         timeout(self.stall_timeout_s, "stall_timeout_s")?;
         timeout(self.download_stall_timeout_s, "download_stall_timeout_s")?;
         timeout(self.idle_timeout_s, "idle_timeout_s")
+    }
+
+    /// The region to give to clients.
+    pub fn region_for_clients(&self) -> &str {
+        if self.region == UNNAMED_REGION { VERSION_4_REGION } else { &self.region }
+    }
+
+    /// The region that a request is in, if it names this one.
+    pub(crate) fn region_of(&self, named: Option<&str>) -> &str {
+        if named == Some(VERSION_4_REGION) { VERSION_4_REGION } else { &self.region }
     }
 
     pub(crate) fn stall_timeout(&self) -> Duration {

@@ -32,6 +32,7 @@ mod metadata;
 mod metrics;
 mod object_lock;
 mod operations;
+mod pages;
 mod parts;
 mod payload;
 #[cfg(test)]

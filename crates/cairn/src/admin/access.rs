@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cairn_map::{AccessKey, BucketId, Grant, Map, PrefixRight, Right};
+use cairn_cluster::{Host, ProposeError, RightsError};
+use cairn_map::{AccessKey, BucketId, CatalogEntry, Grant, Map, PrefixRight, Refusal, Right};
 
 use super::api::{ALL_BUCKETS, KeyStatus, Secret};
 
@@ -72,6 +73,34 @@ pub fn right_on_prefixes(
         "a grant's prefixes may have {MAX_PREFIX_BYTES} bytes in all; for more, use temporary credentials"
     );
     Ok(Grant::Prefixes(bucket_id(map, bucket)?, PrefixRight { right, prefixes: prefixes.into() }))
+}
+
+/// A repeat succeeds too, once the revocation is as safe as after a first run that succeeded.
+pub async fn revoke(host: &Host, id: &str) -> Result<()> {
+    let was_revoked =
+        || !host.node().map().lacks(&CatalogEntry::Revoked { id: id.into(), times: 1 });
+    match host.coordinator().revoke(id).await {
+        Err(RightsError::Unmade(ProposeError::Refused(Refusal::NoSuchAccessKey)))
+            if was_revoked() =>
+        {
+            Ok(host.restore_guard().confirm_catalog().await.or(Err(ProposeError::Unratified))?)
+        }
+        revoked => Ok(revoked?),
+    }
+}
+
+/// A sentence that names the single buckets on which a key has a right, if there are any.
+pub fn rights_left(map: &Map, id: &str) -> String {
+    const NAMED: usize = 10;
+    let held =
+        map.buckets().filter(|it| it.grants.contains_key(id) || it.prefix_grants.contains_key(id));
+    let names = Vec::from_iter(held.map(|it| it.name.as_str()));
+    let list = match names.len() {
+        0 => return String::new(),
+        1..=NAMED => names.join(", "),
+        count => format!("{} and {} more", names[..NAMED].join(", "), count - NAMED),
+    };
+    format!(" It keeps its rights on single buckets, and owns those that it made: {list}.")
 }
 
 pub fn key_statuses(map: &Map) -> Vec<KeyStatus> {

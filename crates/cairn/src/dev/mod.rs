@@ -161,6 +161,7 @@ fn greeting(manifest: &Manifest, folder: &DevFolder) -> String {
         "Cairn is serving: {} nodes of {} disks, in {folder}
 
   Endpoint    {endpoint}
+  Region      {region}
   Access key  {access_key}
   Secret key  {secret_key}
   Console     {admin}  (its token is in cluster.json)

@@ -321,7 +321,8 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             though the bytes have changed. Empty such clients' caches. No object is lost."
             .into(),
         Command::RaiseLevel => "After this, no node can go back to a release that lacks the new \
-            features."
+            features. From level 4 on, links of Signature Version 2 get 403, unless \
+            `s3.presigned_v2` is set."
             .into(),
         Command::NeverRestored { promised: true } => "This promises that no machine, and not etcd, \
             is ever put back to a snapshot or a backup. If one is, nodes may serve old values, and \

@@ -134,3 +134,4 @@ class LeftBehind(unittest.TestCase):
         self.assertEqual((done.stdout.strip(), done.returncode), ("1 copied, 0 unchanged, 0 deleted, 2 failed", 1), done.stderr)
         self.assertRegex(done.stderr, "deeds: not copied: versioning; lifecycle rules; the bucket's tags; Object Lock.* not current")
         self.assertIn("limited: not copied: `set-public unlisted`; `set-quota 1024B`", done.stderr)
+        self.assertNotIn("AllUsers", str(client().get_bucket_acl(Bucket="limited")))

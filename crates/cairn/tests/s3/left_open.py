@@ -123,11 +123,6 @@ class LeftOpen(BucketTest):  # type: ignore[misc]
         self.assert_fails("InvalidAccessKeyId", key.s3.get_object, **self.at("key"))
         self.assertTrue(download.read() == value)
 
-    def test_a_page_is_served_by_path_with_nothing_that_would_confine_it(self) -> None:
-        self.put("page", b"<script></script>", ContentType="text/html")
-        headers = self.s3.get_object(**self.at("page"))["ResponseMetadata"]["HTTPHeaders"]
-        self.assertEqual([headers.get(f"content-{it}") for it in ("type", "security-policy", "disposition")], ["text/html", None, None])
-
     def test_a_session_works_from_any_address_until_its_key_is_revoked(self) -> None:
         self.put("key")
         key = Key(READ, self.bucket)

@@ -3,10 +3,10 @@
 #![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
 
 mod date_marks;
+mod defaults;
 mod front_doors;
 #[path = "../harness/mod.rs"]
 mod harness;
-mod open_bugs;
 mod rotten_tags;
 mod small_extents;
 
@@ -24,6 +24,12 @@ const CACHE_MIB: u32 = 16;
 
 fn cluster(options: &[&str]) -> Cluster {
     Cluster::dev(&[&["--cache-size", &format!("{CACHE_MIB}MiB")], options].concat())
+}
+
+/// For tests that try links and forms of Version 2 too. Their clients sign for `us-east-1`, where
+/// that version is boto3's default.
+fn with_version_2(options: &[&str]) -> Cluster {
+    cluster(&[&["--set", "s3.presigned_v2=true"], options].concat())
 }
 
 /// Runs a module, class or method with `unittest`.
@@ -64,7 +70,7 @@ fn run_with(tests: &str, cluster: &Cluster, variables: &[(&str, OsString)]) {
 
 #[test]
 fn boto3_can_use_buckets_objects_and_listings() {
-    run("with_boto3", &cluster(&[]));
+    run("with_boto3", &with_version_2(&[]));
 }
 
 #[test]
@@ -190,17 +196,17 @@ fn objects_can_be_tagged() {
 
 #[test]
 fn a_versioned_bucket_keeps_every_version() {
-    run("versioning", &cluster(&[]));
+    run("versioning", &with_version_2(&[]));
 }
 
 #[test]
 fn rights_can_be_narrowed_to_a_prefix_a_time_or_a_policy_and_their_use_is_logged() {
-    run("narrow_rights", &cluster(&["--set", "access_log_dir=access"]));
+    run("narrow_rights", &with_version_2(&["--set", "access_log_dir=access"]));
 }
 
 #[test]
 fn no_odd_request_gets_round_a_prefix_or_a_policy() {
-    run("narrow_attacks.GettingRound", &cluster(&[]));
+    run("narrow_attacks.GettingRound", &with_version_2(&[]));
 }
 
 #[test]
@@ -210,7 +216,7 @@ fn a_key_that_may_write_can_destroy_no_history() {
 
 #[test]
 fn versions_can_be_locked() {
-    run("locks", &cluster(&[]));
+    run("locks", &with_version_2(&[]));
 }
 
 #[test]
@@ -267,7 +273,7 @@ fn tags_on_buckets_do_not_use_up_the_reserve_of_a_full_disk() {
 
 #[test]
 fn a_page_of_another_site_can_use_a_bucket_and_upload_from_a_form() {
-    run("browsers", &cluster(&[]));
+    run("browsers", &with_version_2(&[]));
 }
 
 #[test]
@@ -380,22 +386,22 @@ fn s3s_e2e_passes() {
 
 #[test]
 fn bad_input_is_refused_and_the_earlier_value_stays() {
-    run("bad_input", &cluster(&["--set", "s3.download_stall_timeout_s=20"]));
+    run("bad_input", &with_version_2(&["--set", "s3.download_stall_timeout_s=20"]));
 }
 
 #[test]
 fn an_unusual_request_is_honoured_or_refused() {
-    run("unusual", &cluster(&[]));
+    run("unusual", &with_version_2(&[]));
 }
 
 #[test]
 fn extras_are_passed_over_unless_something_hangs_on_them() {
-    run("extras", &cluster(&[]));
+    run("extras", &with_version_2(&[]));
 }
 
 #[test]
 fn ordinary_clients_are_understood_and_find_the_fields_that_they_expect() {
-    run("dialects", &cluster(&[]));
+    run("dialects", &with_version_2(&[]));
 }
 
 #[test]
@@ -405,7 +411,7 @@ fn outside_us_east_1_a_bucket_is_created_only_once() {
 
 #[test]
 fn a_version_2_url_and_a_plus_have_only_one_reading() {
-    run("one_reading", &cluster(&[]));
+    run("one_reading", &with_version_2(&[]));
 }
 
 #[test]
@@ -415,7 +421,7 @@ fn a_download_that_is_read_very_slowly_is_not_cut_off() {
 
 #[test]
 fn no_intruder_gets_in() {
-    run("intruders", &cluster(&[]));
+    run("intruders", &with_version_2(&[]));
 }
 
 #[test]
@@ -425,7 +431,14 @@ fn the_threat_model_is_right_about_what_is_left_open() {
     run("left_open.FromAProxy", &cluster(&["--disks", "1", "--set", proxy]));
     run(
         "left_open.LeftOpen",
-        &cluster(&["--disks", "1", "--disk-size", "256MiB", "--set", "s3.stall_timeout_s=600"]),
+        &with_version_2(&[
+            "--disks",
+            "1",
+            "--disk-size",
+            "256MiB",
+            "--set",
+            "s3.stall_timeout_s=600",
+        ]),
     );
 }
 
@@ -443,6 +456,7 @@ fn withstand(attack: &str, memory_mib: u32) {
         &format!("s3.client_memory_mib={memory_mib}"),
         "s3.stall_timeout_s=600",
         "s3.idle_timeout_s=600",
+        "s3.presigned_v2=true",
         "threads=2",
     ];
     run_both_ways(&format!("attacks.Attacks.test_{attack}"), &settings);
@@ -465,7 +479,7 @@ fn an_attacked_node_grows_by_less_than_its_default_memory_for_clients() {
 
 #[test]
 fn fuzzing_the_front_door_ends_no_node_and_grows_none() {
-    run("fuzz", &cluster(&[]));
+    run("fuzz", &with_version_2(&[]));
 }
 
 #[test]
@@ -491,7 +505,6 @@ fn a_2_gb_object_goes_in_and_comes_out_in_bounded_memory() {
 fn the_settings_take_effect() {
     let settings = [
         "s3.domain=cairn.test",
-        "s3.presigned_v2=false",
         "s3.max_connections=20",
         "s3.client_memory_mib=12",
         "s3.idle_timeout_s=5",

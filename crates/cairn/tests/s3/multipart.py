@@ -235,7 +235,7 @@ class Multipart(BucketTest):
         upload = self.begin(ChecksumAlgorithm="SHA256")
         self.complete(upload, self.send(upload, ChecksumAlgorithm="SHA256"))
         checksum = {
-            "ChecksumSHA256": b64(of_digests("sha256", BODIES).digest()) + "-3",
+            "ChecksumSHA256": b64(of_digests("sha256", BODIES).digest()),
             "ChecksumType": "COMPOSITE",
         }
         second = {

@@ -51,6 +51,7 @@ class Quotas(BucketTest):
         self.assertEqual(answer["ResponseMetadata"]["HTTPStatusCode"], 403)
         self.assert_fails("QuotaExceeded", self.put, "large", bytes(20 << 20))
         self.assert_fails("QuotaExceeded", self.s3.copy_object, **self.at("new"), **source)
+        self.assert_fails("QuotaExceeded", self.s3.create_multipart_upload, **self.at("new"))
         self.assert_fails("QuotaExceeded", self.s3.upload_part, **upload, PartNumber=2, Body=b"x")
         self.assert_fails("QuotaExceeded", self.s3.upload_part_copy, **upload, PartNumber=2, **source)
         form = Form(self.s3.generate_presigned_post(self.bucket, "new"))

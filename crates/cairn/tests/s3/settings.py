@@ -31,6 +31,12 @@ class Settings(BucketTest):
         self.assert_holds("a/b c", b"value")
         self.assertIn(b"<Key>a/b c</Key>", Signed("GET", "/?prefix=a", headers=host).send().body)
 
+    def test_a_page_may_run_scripts_only_at_its_buckets_own_host(self):
+        self.put("page", b"<script></script>", ContentType="text/html")
+        places = ("/page", f"{self.bucket}.cairn.test"), (f"/{self.bucket}/page", "cairn.test")
+        answers = [Signed("GET", path, headers={"Host": host}).send() for path, host in places]
+        self.assertEqual([(it.status, it.headers.get("Content-Security-Policy")) for it in answers], [(200, None), (200, "sandbox")])
+
     def test_a_location_names_the_bucket_as_its_request_did(self):
         host = f"{self.bucket}.cairn.test:9000"
         s3 = client(config=Config(signature_version="s3v4"))
@@ -49,12 +55,6 @@ class Settings(BucketTest):
             self.assertEqual((delete(host).status, self.keys()), (204, []), host)
         self.assertEqual(delete("no_bucket.cairn.test").outcome, (400, "InvalidBucketName"))
         self.s3.head_object(Bucket=other, Key="key")
-
-    def test_version_2_is_turned_off(self):
-        self.put("key")
-        get = lambda s3: Request("GET", s3.generate_presigned_url("get_object", self.at("key")))
-        self.assertEqual(get(self.s3).send().outcome, (400, "InvalidRequest"))
-        self.assertEqual(get(client(config=Config(signature_version="s3v4"))).send().body, b"value")
 
     def test_a_form_beyond_the_memory_is_told_to_slow_down(self):
         s3 = client(config=Config(signature_version="s3v4"))

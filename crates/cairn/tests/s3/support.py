@@ -8,6 +8,7 @@ import os
 import re
 import threading
 import time
+import tomllib
 import unittest
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +23,10 @@ MIB = 1 << 20
 with open(os.environ["CAIRN_CLUSTER"]) as manifest:
     CLUSTER = json.load(manifest)
 ENDPOINTS = [node["s3"] for node in CLUSTER["nodes"]]
+with open(CLUSTER["nodes"][0]["command"][-1], "rb") as configuration:
+    # There boto3 presigns with Version 2, so that its tests need no other client.
+    if tomllib.load(configuration).get("s3", {}).get("presigned_v2"):
+        CLUSTER["region"] = "us-east-1"
 
 
 def client(endpoint=ENDPOINTS[0], **settings):

@@ -432,6 +432,11 @@ impl Operation {
         self.name == READ.name
     }
 
+    /// Whether its answer has an object's stored headers.
+    pub fn describes_object(&self) -> bool {
+        matches!(self.name, "GetObject" | "HeadObject")
+    }
+
     /// Whether it moves an object's bytes while its client has nothing to do.
     pub fn is_copy(&self) -> bool {
         self.input == Input::Source

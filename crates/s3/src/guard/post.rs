@@ -120,18 +120,18 @@ impl Guard {
         let policy = field("policy")?;
         let token = field(TOKEN).ok();
         let (signer, ()) = if let Ok(signature) = field("x-amz-signature") {
+            let credential = field("x-amz-credential")?;
             let claim = sigv4::PolicyClaim::new(
-                [field("x-amz-algorithm")?, field("x-amz-credential")?, field("x-amz-date")?],
-                &self.config.region,
+                [field("x-amz-algorithm")?, credential, field("x-amz-date")?],
+                self.config.region_of(sigv4::region_in(credential)),
             )?;
             self.signer(claim.access_key, token, |secret| claim.verify(policy, signature, secret))
                 .await?
-        } else if self.config.presigned_v2 {
+        } else {
+            self.require_version_2()?;
             let verify =
                 |secret: &str| sigv2::verify(policy.as_bytes(), field("signature")?, secret);
             self.signer(field("awsaccesskeyid")?, token, verify).await?
-        } else {
-            return Err(s3_error!(InvalidRequest, "sign the form with Signature Version 4"));
         };
         let policy = PostPolicy::from_base64(policy)
             .map_err(|error| s3_error!(InvalidPolicyDocument, "{error}"))?;

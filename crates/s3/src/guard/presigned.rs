@@ -8,9 +8,7 @@ use s3s::{S3Result, s3_error};
 
 use super::Head;
 use crate::metadata::STANDARD_HEADERS;
-
-const INERT_TEXTS: [&str; 8] =
-    ["calendar", "csv", "markdown", "plain", "rtf", "tab-separated-values", "vcard", "vtt"];
+use crate::pages::is_inert;
 
 /// Refuses a header that would be stored, though whoever signed the URL did not choose it.
 pub fn check_unsigned_headers(head: &Head, is_signed: impl Fn(&str) -> bool) -> S3Result<()> {
@@ -39,19 +37,4 @@ fn is_harmless(name: &HeaderName, value: &str) -> bool {
         CACHE_CONTROL => ["no-cache", "no-store", "max-age=0"].contains(&value.as_str()),
         _ => false,
     }
-}
-
-/// Whether no browser runs content of this lower-case type as a page or a script, or guesses its type.
-fn is_inert(content_type: &str) -> bool {
-    let essence = content_type.split(';').next().unwrap_or_default().trim();
-    let Some((kind, subtype)) = essence.split_once('/') else { return false };
-    let is_token = |byte: u8| byte.is_ascii_alphanumeric() || b"+-._*".contains(&byte);
-    let is_active = ["", "xml", "unknown", "wasm"].contains(&subtype)
-        || ["+xml", "javascript", "ecmascript"].iter().any(|end| subtype.ends_with(end));
-    let is_known = match kind {
-        "text" => INERT_TEXTS.contains(&subtype),
-        _ => ["application", "audio", "binary", "font", "image", "video"].contains(&kind),
-    };
-    // Of a list, a browser takes the last.
-    is_known && !is_active && subtype.bytes().all(is_token) && !content_type.contains(',')
 }

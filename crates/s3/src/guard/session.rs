@@ -162,7 +162,7 @@ impl Guard {
         let hash = String::from_utf8_lossy(&hash);
         let authenticate = async {
             let claim = sigv4::Claim::for_sts(&head.parts, &hash)?;
-            claim.check(&self.config.region, now_s())?;
+            claim.check(self.config.region_of(claim.region()), now_s())?;
             let verify = |secret: &str| claim.verify(&head.query, secret, &self.signing_keys);
             self.signer(claim.access_key(), head.token(), verify).await
         };

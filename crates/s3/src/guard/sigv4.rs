@@ -138,6 +138,11 @@ impl<'a> Claim<'a> {
         self.credential.split_once('/').unwrap_or_default().1
     }
 
+    /// The region that it says it is for.
+    pub fn region(&self) -> Option<&str> {
+        region_in(self.credential)
+    }
+
     /// Checks all that can be checked without the secret.
     pub fn check(&self, region: &str, now_s: i64) -> S3Result<()> {
         let signed_s = parse_timestamp(&self.timestamp)
@@ -287,6 +292,11 @@ impl<'a> PolicyClaim<'a> {
             .map(drop)
             .ok_or_else(wrong_signature)
     }
+}
+
+/// The region that a credential names.
+pub fn region_in(credential: &str) -> Option<&str> {
+    credential.split('/').nth(2)
 }
 
 fn is_scope(scope: &str, day: &str, region: &str, service: &str) -> bool {

@@ -19,7 +19,8 @@ impl Operations {
         request: S3Request<GetBucketAclInput>,
     ) -> Answer<GetBucketAclOutput> {
         let settings = self.settings(permit(&request.extensions)).await?;
-        let grants = grants(settings.public_read == Public::Listed);
+        // No ACL says "unlisted", and to call that private would hide it from whoever checks.
+        let grants = grants(settings.public_read != Public::No);
         Ok(S3Response::new(GetBucketAclOutput { grants: Some(grants), owner: Some(owner()) }))
     }
 
@@ -27,12 +28,19 @@ impl Operations {
         &self,
         request: S3Request<PutBucketAclInput>,
     ) -> Answer<PutBucketAclOutput> {
+        let permit = permit(&request.extensions);
         let public_read = match (&request.input.acl, &request.input.access_control_policy) {
-            (Some(canned), None) => is_public(canned)?,
-            (None, Some(policy)) => spells_public(policy)?,
+            (Some(canned), None) => is_public(canned)?.into(),
+            (None, Some(policy)) => {
+                match (spells_public(policy)?, permit.bucket().settings.public_read) {
+                    // Whoever writes back what they have read must not make it listable.
+                    (true, Public::Unlisted) => Public::Unlisted,
+                    (is_public, _) => is_public.into(),
+                }
+            }
             _ => return Err(not_one_acl()),
         };
-        self.configure(permit(&request.extensions), Setting::PublicRead(public_read.into())).await
+        self.configure(permit, Setting::PublicRead(public_read)).await
     }
 
     pub(super) async fn get_object_acl(

@@ -71,7 +71,8 @@ impl Operations {
 fn describe_checksum(checksum: Checksum) -> dto::Checksum {
     let checksum_type = Some(ChecksumType::from_static(checksum.coverage().name()));
     let mut described = dto::Checksum { checksum_type, ..Default::default() };
-    checksum::fill(checksum_fields!(described), Some(&checksum));
+    // Unlike a head, S3 gives the digest alone here.
+    checksum::fill(checksum_fields!(described), Some(&checksum.without_count()));
     described
 }
 

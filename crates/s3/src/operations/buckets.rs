@@ -2,17 +2,16 @@
 
 use cairn_cluster::Error;
 use cairn_map::{BucketAccess, Right};
+use hyper::http::Extensions;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
 use super::map_changes::BUCKET_BYTES;
 use super::{Answer, Operations, acl, owner, permit};
+use crate::config::UNNAMED_REGION;
 use crate::error::OrS3Error;
-use crate::guard::key_in;
+use crate::guard::{Region, key_in};
 use crate::{object_lock, text};
-
-/// The region that S3 names by leaving the name out.
-const UNNAMED_REGION: &str = "us-east-1";
 
 /// Amazon gives these to other things than buckets, and its SDKs treat some of them so.
 const RESERVED_PREFIXES: [&str; 2] = ["sthree-", "amzn-s3-demo-"];
@@ -21,6 +20,11 @@ const RESERVED_SUFFIXES: [&str; 5] = ["-s3alias", "--ol-s3", ".mrap", "--x-s3", 
 const MAX_BUCKETS_A_PAGE: i32 = 10_000;
 
 impl Operations {
+    /// A request is told that its buckets are in the region that it was signed for.
+    fn region<'a>(&'a self, extensions: &'a Extensions) -> &'a str {
+        extensions.get().map_or(&self.config.region, |Region(signed)| signed)
+    }
+
     pub(super) async fn create_bucket(
         &self,
         request: S3Request<CreateBucketInput>,
@@ -33,8 +37,11 @@ impl Operations {
             ));
         }
         let mut configuration = create_bucket_configuration.unwrap_or_default();
-        let (wanted, region) = (configuration.location_constraint.take(), &self.config.region);
-        if wanted.is_some_and(|wanted| ![region, ""].contains(&wanted.as_str())) {
+        let (wanted, region) =
+            (configuration.location_constraint.take(), self.region(&request.extensions));
+        if wanted.is_some_and(|it| {
+            ![self.config.region_of(Some(it.as_str())), ""].contains(&it.as_str())
+        }) {
             return Err(s3_error!(InvalidLocationConstraint, "this cluster is in {region}"));
         }
         if configuration != CreateBucketConfiguration::default() {
@@ -95,7 +102,7 @@ impl Operations {
         request: S3Request<HeadBucketInput>,
     ) -> Answer<HeadBucketOutput> {
         self.confirm_bucket(&request.input.bucket).await?;
-        let bucket_region = Some(self.config.region.clone());
+        let bucket_region = Some(self.region(&request.extensions).into());
         Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
     }
 
@@ -104,8 +111,8 @@ impl Operations {
         request: S3Request<GetBucketLocationInput>,
     ) -> Answer<GetBucketLocationOutput> {
         self.confirm_bucket(&request.input.bucket).await?;
-        let region = &self.config.region;
-        let location_constraint = (region != UNNAMED_REGION).then(|| region.clone().into());
+        let region = self.region(&request.extensions);
+        let location_constraint = (region != UNNAMED_REGION).then(|| region.to_owned().into());
         Ok(S3Response::new(GetBucketLocationOutput { location_constraint }))
     }
 
@@ -127,7 +134,7 @@ impl Operations {
                 "max-buckets must be 1 to {MAX_BUCKETS_A_PAGE}"
             ));
         };
-        let region = &self.config.region;
+        let region = self.region(&request.extensions);
         let mut found = self.coordinator.buckets().await.or_s3_error()?;
         let (map, signer) = (self.coordinator.node().map(), permit(&request.extensions).key());
         let key = key_in(&map, &signer.id)?;
@@ -142,7 +149,7 @@ impl Operations {
         let buckets = found.iter().take(limit).map(|bucket| Bucket {
             name: Some(bucket.name.clone()),
             creation_date: Some(text::timestamp(bucket.created_ms)),
-            bucket_region: Some(region.clone()),
+            bucket_region: Some(region.into()),
         });
         let (buckets, owner) = (Some(buckets.collect()), Some(owner()));
         Ok(S3Response::new(ListBucketsOutput { buckets, continuation_token, owner, prefix }))
