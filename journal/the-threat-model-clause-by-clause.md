@@ -73,7 +73,7 @@ The new ones were run. Of the others, some were read and the rest were matched b
 | A write that carries one is refused | `a_write_cannot_carry_a_condition_which_its_holder_could_drop`, `a_link_cannot_be_about_a_lock` |
 | The holder of a put may choose a harmless type | `the_holder_of_a_presigned_put_cannot_choose_how_browsers_treat_the_object` |
 | A bucket's name can stop keys for all buckets, but not at a listed host | **`known_issue_a_tenants_bucket_that_is_named_after_the_host_stops_writes`**, `known_issue_a_bucket_with_no_owner_that_is_named_after_the_host_stops_reads`, **`no_bucket_stops_requests_at_a_name_that_is_listed_as_the_clusters_own`** |
-| Pages share an origin, unless `s3.domain` is set | `a_page_is_served_by_path_with_nothing_that_would_confine_it`, `the_host_may_name_the_bucket` |
+| Pages run no script in a shared origin | `only_what_can_run_a_script_is_sandboxed`, `the_host_may_name_the_bucket` |
 | No quorum serves a node that has missed a revocation | `a_node_that_a_quorum_has_answered_knows_of_every_revocation`, and the audit's new scenario |
 | Credentials that it gives out are useless | **`credentials_that_are_made_after_their_keys_revocation_are_useless`**, which makes them as such a node would |
 | A revocation is undone if all is restored | `a_revocation_is_undone_if_the_disks_are_restored_with_all_else` |

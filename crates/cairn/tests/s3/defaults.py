@@ -33,8 +33,8 @@ class Links(BucketTest):
     def test_a_default_link_for_attributes_does_not_give_the_object(self):
         self.put("key", b"secret")
         url = self.s3.generate_presigned_url("get_object_attributes", self.at("key") | {"ObjectAttributes": ["ObjectSize"]})
-        self.assertIn("?attributes&", url)
-        plain = Request("GET", url.replace("?attributes&", "?"), headers={"x-amz-object-attributes": "ObjectSize"})
+        self.assertIn("?attributes=&", url)
+        plain = Request("GET", url.replace("?attributes=&", "?"), headers={"x-amz-object-attributes": "ObjectSize"})
         self.assertEqual(plain.send().outcome, (403, "SignatureDoesNotMatch"))
 
     def test_each_client_finds_the_bucket_in_its_own_region(self):

@@ -77,7 +77,7 @@ class AwsCli(unittest.TestCase):
         self.assertTrue(Request("GET", url).send().body == body)
 
     def test_single_operations_on_objects(self):
-        self.assertEqual(self.api("get-bucket-location"), {"LocationConstraint": None})
+        self.assertEqual(self.api("get-bucket-location"), {"LocationConstraint": CLUSTER["region"]})
         put = ["put-object", "--key", "a/1", "--body", self.file("in", b"0123456789")]
         tag = self.api(*put, "--content-type", "a/b", "--metadata", "by=cli")["ETag"]
         self.assertEqual(tag, etag(b"0123456789"))
