@@ -103,7 +103,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A rename destroys its object if a proxy that speaks HTTP/1.0 stands before the balancer](a-cut-copy-looks-whole-behind-two-proxies.md) | fixed |
 | [A disk with no timeline undoes a put, after the registry went back with its memory](a-disk-with-no-timeline-undoes-a-put.md) | **partly fixed** |
 | [Gets, scrubs and recovery believe a drive that reads as zeros for a while](a-drive-that-reads-as-zeros-is-believed.md) | fixed |
-| [With no `s3.domain`, a request that names its bucket in the host acts on another](a-host-names-a-bucket-with-no-domain.md) | **partly fixed** |
+| [With no `s3.domain`, a request that names its bucket in the host acts on another](a-host-names-a-bucket-with-no-domain.md) | fixed |
 | [A disk that was cut off sweeps away the last copy of a put into a removed bucket](a-last-copy-in-a-removed-bucket-is-swept.md) | **partly fixed** |
 | [`replace` erases the last good copy on a disk that cannot be read just then](replace-erases-the-last-good-copy.md) | fixed |
 | [A spell of wrong reads has intact disks recorded as lost](wrong-reads-lose-intact-disks.md) | fixed |
@@ -384,7 +384,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Below feature level 3, one clock that is ahead and one node away stop all puts](one-clock-stops-puts-in-the-upgrade.md) | **open** |
 | [A delete by id fails in a move within a node while a member is cut off](a-delete-by-id-fails-in-a-move-within-a-node.md) | **open** |
 | [A running node swaps a valid certificate for one with a broken chain](a-broken-chain-replaces-a-good-certificate.md) | **partly fixed** |
-| [A bucket that is named after the cluster's host stops requests by path](a-bucket-named-after-the-host-stops-requests.md) | **open** |
+| [A bucket that is named after the cluster's host stops requests by path](a-bucket-named-after-the-host-stops-requests.md) | fixed |
 | [A completion with too many chunks for one member is acknowledged](a-completion-has-too-many-chunks-for-one-member.md) | fixed |
 | [A lone survivor that crashes serves nothing, even with `--never-restored`](a-crashed-survivor-that-is-never-restored.md) | fixed |
 | [A new lifecycle rule waits for another bucket's whole pass](a-new-rule-waits-for-another-pass.md) | fixed |

@@ -1,12 +1,14 @@
 # With no `s3.domain`, a request that names its bucket in the host acts on another
 
-Kind: lost data. Status: partly fixed. Found by: a tester of clients.
+Kind: lost data. Status: fixed. Found by: a tester of clients.
 
 **How it showed.** Ruby's SDK, with its default addressing, put `photos/a.jpg` into `docs`. That overwrote `a.jpg` in `photos`. An empty put made a bucket, and `docs` was listed as empty.
 
 **Cause.** Any host outside the domain left the bucket to the path.
 
-**Fix.** A signed request gets 400 if its host begins with the name of a bucket that its access key uses, whatever its path (`s3/src/guard/host.rs`).
+**Fix.** [Only hosts that the cluster knows are served](../known-hosts.md). `only_hosts_that_the_cluster_knows_are_served` covers every case below. The rest of this entry is about the guess that this replaced.
+
+**The earlier fix.** A signed request got 400 if its host begins with the name of a bucket that its access key uses, whatever its path (`s3/src/guard/host.rs`).
 So does any write by a key that may write to the host's bucket by a right on all buckets.
 Nor can a bucket be created through a host that begins with its name. [The options](../what-no-node-can-see.md).
 
@@ -21,9 +23,9 @@ A key that may create buckets can now stop the writes of keys for all buckets at
 
 ## What is left
 
-The path still decides in these cases, as each may be a right request by path:
+Nothing from feature level 4 on. Under the earlier fix, the path still decided in these cases, as each may be a right request by path:
 
-- The host's bucket does not exist, or the node has yet to hear of it. `known_issue_with_no_domain_a_host_that_names_a_missing_bucket_leads_to_another`
+- The host's bucket does not exist, or the node has yet to hear of it.
 - Another key owns the host's bucket, and the sender only reads, or has no right to write there.
 - The request is not signed, and so can only read what is public.
 

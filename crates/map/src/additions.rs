@@ -12,6 +12,8 @@ use crate::checksum::{Sum, Table};
 pub(crate) struct Additions {
     /// See [`Map::is_released`](crate::Map::is_released).
     pub released: OrdSet<DiskId>,
+    /// See [`Map::terms`](crate::Map::terms).
+    pub terms: imbl::OrdMap<crate::Topic, crate::topic::CountedTerms>,
 }
 
 impl Additions {
@@ -22,7 +24,8 @@ impl Additions {
 
 impl Table for Additions {
     fn compare(&self, after: &Self, sum: &mut Sum) {
-        let Self { released } = self;
+        let Self { released, terms } = self;
         sum.set(released, &after.released);
+        sum.map(terms, &after.terms);
     }
 }

@@ -4,7 +4,7 @@
 //! has heard of it serves a coordinator that has not. So a change that fences is *in force* once a
 //! quorum of every partition has heard of it, and until then some nodes may go on without it.
 
-use crate::{Bucket, Change, Epoch, Level, Map, Privilege, Public, Setting};
+use crate::{Bucket, Change, Epoch, Level, Map, Privilege, Public, Setting, Topic};
 
 impl Map {
     /// Whether taking a right away fences. Below this level, a node finds out only by asking.
@@ -27,6 +27,7 @@ impl Map {
                 Setting::Cors(_) | Setting::Tags(_) | Setting::Quota(_) => false,
             },
             Change::CreateBucket { access, .. } => access.has_lock,
+            Change::SetTerms { topic, .. } => topic.bears_on_rights(),
             _ => self.is_fenced_by(change),
         }
     }
@@ -53,12 +54,15 @@ impl Map {
                 Setting::Cors(_) | Setting::Tags(_) | Setting::Quota(_) => Epoch(0),
             }
         };
-        bucket.settings.all().map(fenced_by).max().unwrap_or_default()
+        let of_terms = self.terms_fenced_by(Topic::of_bucket(bucket.id));
+        bucket.settings.all().map(fenced_by).fold(of_terms, Epoch::max)
     }
 
     /// The same, for all that has been taken from any access key.
     pub fn all_rights_fenced_by(&self) -> Epoch {
-        let is_any_lost = !self.revocations.is_empty() || !self.withdrawals.is_empty();
+        let is_any_lost = !self.revocations.is_empty()
+            || !self.withdrawals.is_empty()
+            || !self.additions.terms.is_empty();
         if is_any_lost && self.fences_rights() { self.fenced_at } else { Epoch(0) }
     }
 
@@ -69,7 +73,11 @@ impl Map {
             _ => false,
         };
         let has_lost_any = self.revocations.contains_key(id) || self.withdrawals.keys().any(is_its);
-        if has_lost_any && self.fences_rights() { self.fenced_at } else { Epoch(0) }
+        if has_lost_any && self.fences_rights() {
+            self.fenced_at
+        } else {
+            self.terms_fenced_by([Topic::KeyPolicy(id.into())])
+        }
     }
 }
 

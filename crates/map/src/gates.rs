@@ -107,6 +107,7 @@ impl Change {
             | Self::NoteDiverged { .. } => Level::FIRST,
             Self::ListNode { .. } | Self::ReleaseDisk { .. } => Level::FOURTH,
             Self::Configure { setting, .. } => setting.level(),
+            Self::SetTerms { .. } => Level::FOURTH,
             // It brings the level of its entry back with it.
             Self::Recall(_) => Level::FIRST,
         }
@@ -120,6 +121,7 @@ impl CatalogEntry {
             Self::Removed(_) | Self::Created { .. } | Self::Revoked { .. } | Self::Doubted(_) => {
                 Level::FIRST
             }
+            Self::Terms { .. } => Level::FOURTH,
             Self::Withdrawn { privilege, .. } => privilege.level(),
             Self::Kept { setting, .. } => setting.level(),
             Self::Level(level) => *level,

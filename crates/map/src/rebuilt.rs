@@ -176,7 +176,9 @@ impl Map {
         let ratified = Epoch(self.ratified.0.saturating_sub(1));
         // An operator may have taken that back since, too.
         let (access_keys, is_never_restored) = Default::default();
-        Self { access_keys, is_never_restored, buckets, ratified, ..self.clone() }
+        let mut copy = Self { access_keys, is_never_restored, buckets, ratified, ..self.clone() };
+        copy.withdraw_policies();
+        copy
     }
 
     /// Whether it was rebuilt so far beyond `epoch` that it stands in for every history which led

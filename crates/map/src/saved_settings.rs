@@ -3,9 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::topic::CountedTerms;
 use crate::{
     AccessKey, AfterRestore, BucketId, BucketLock, CatalogEntry, Change, ClusterId, Grant, Map,
-    Privilege, Setting, Versioning,
+    Privilege, Setting, Topic, Versioning,
 };
 
 /// Access keys with their secrets, rights, and the settings that a restore turns off.
@@ -49,6 +50,7 @@ enum Value {
     Grant(String, Grant),
     Setting(BucketId, Setting),
     Withdrawn(Privilege),
+    Terms(Topic, CountedTerms),
 }
 
 /// Why a saved setting is not restored.
@@ -73,7 +75,7 @@ pub enum NotRestored {
 impl Value {
     fn privilege(&self) -> Option<Privilege> {
         Some(match self {
-            Self::Key(_) | Self::Revoked(_) => return None,
+            Self::Key(_) | Self::Revoked(_) | Self::Terms(..) => return None,
             Self::Grant(id, Grant::AllBuckets(_)) => Privilege::AllBuckets(id.clone()),
             Self::Grant(id, Grant::Creation(_)) => Privilege::Creation(id.clone()),
             Self::Grant(id, Grant::Bucket(bucket, _) | Grant::Prefixes(bucket, _)) => {
@@ -111,7 +113,10 @@ impl Map {
             let was_withdrawn = self.withdrawals.contains_key(&it);
             self.value_of(&it).or(was_withdrawn.then_some(Value::Withdrawn(it)))
         });
-        let values = revoked.cloned().map(Value::Revoked).chain(keys).chain(privileges);
+        // Before the rights that they may narrow.
+        let terms = self.additions.terms.clone().into_iter().map(|(of, it)| Value::Terms(of, it));
+        let values =
+            revoked.cloned().map(Value::Revoked).chain(keys).chain(terms).chain(privileges);
         let save = |value| SavedSetting {
             name: self.name_of(&value),
             withdrawals: self.withdrawals_of(&value),
@@ -136,6 +141,7 @@ impl Map {
             Value::Revoked(id) => {
                 (known < times).then_some(Change::Recall(CatalogEntry::Revoked { id, times }))
             }
+            Value::Terms(topic, saved) => return self.changes_to_restore_terms(&topic, &saved),
             Value::Withdrawn(_) => None,
             Value::Grant(id, _) if self.access_key(&id).is_none() => {
                 return Err(NotRestored::NoKey);
@@ -228,6 +234,17 @@ impl Map {
     fn name_of(&self, value: &Value) -> String {
         if let Value::Key(AccessKey { id, .. }) | Value::Revoked(id) = value {
             return format!("the key {id}");
+        }
+        if let Value::Terms(topic, _) = value {
+            let bucket = topic.bucket().and_then(|id| self.bucket(id)).map_or("", |it| &it.name);
+            return match topic {
+                Topic::Host(name) => format!("the host {name}"),
+                Topic::HostsAreListed => "the refusal of unknown hosts".into(),
+                Topic::KeyPolicy(id) => format!("the policy of {id}"),
+                Topic::BucketPolicy(_) => format!("the policy of {bucket}"),
+                Topic::PublicAccessBlock(_) => format!("the public access block of {bucket}"),
+                Topic::Ownership(_) => format!("the ownership controls of {bucket}"),
+            };
         }
         let privilege = value.privilege();
         let bucket = privilege.as_ref().and_then(|it| self.bucket(it.bucket()?));

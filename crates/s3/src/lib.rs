@@ -48,7 +48,7 @@ pub use access_log::AccessLog;
 pub use clients::{Clients, Connection, Limits};
 pub use config::{Config, ConfigError};
 pub use description::ObjectDescription;
-pub use guard::MAX_SKEW_S;
+pub use guard::{Hosts, MAX_SKEW_S, host_to_list};
 pub use listener::{GRACE, Handler, Listener};
 pub use metadata::of_content_type;
 pub use operations::decode_tags;

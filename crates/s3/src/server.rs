@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
-use crate::{AccessLog, Clients, Config, Connection, Handler, Limits, Listener};
+use crate::{AccessLog, Clients, Config, Connection, Handler, Hosts, Limits, Listener};
 
 /// Serves S3 for one node.
 pub struct Server {
@@ -23,6 +23,7 @@ pub struct Server {
     clients: Arc<Clients>,
     access_log: Option<AccessLog>,
     stop_notice: Duration,
+    hosts: Arc<Hosts>,
 }
 
 impl Server {
@@ -41,6 +42,7 @@ impl Server {
             clients: Clients::new("s3", limits, registry),
             access_log,
             stop_notice: Duration::ZERO,
+            hosts: Arc::default(),
         }
     }
 
@@ -49,12 +51,17 @@ impl Server {
         Self { stop_notice, ..self }
     }
 
+    /// Has it serve the node's own `hosts`, and note there which others it has seen.
+    pub fn with_hosts(self, hosts: Arc<Hosts>) -> Self {
+        Self { hosts, ..self }
+    }
+
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
     /// grace. Stop the node only after this returns.
     pub async fn serve(self, listener: Listener, stop: impl Future<Output = ()>) {
-        let Self { coordinator, config, metrics, clients, access_log, stop_notice } = self;
+        let Self { coordinator, config, metrics, clients, access_log, stop_notice, hosts } = self;
         let frontend =
-            Frontend::new(coordinator, &config, listener.tls.is_some(), metrics, access_log);
+            Frontend::new(coordinator, &config, listener.tls.is_some(), hosts, metrics, access_log);
         let handler = Arc::new(Stoppable { frontend, is_stopping: AtomicBool::new(false) });
         let stop = async {
             stop.await;

@@ -178,7 +178,17 @@ pub enum Command {
     /// Has every disk forget the future dates that wrong clocks gave to objects that are now deleted
     ForgetFutureDates,
     /// Finishes an upgrade: turns on the new features, once every node runs a release that has them
-    RaiseLevel,
+    RaiseLevel(super::hosts::HostChoices),
+    /// Serves S3 by path at this host name, such as a balancer's or a CDN's
+    AddHost {
+        /// Such as files.example.com
+        name: String,
+    },
+    /// Undoes `add-host`
+    RemoveHost {
+        /// The host's name
+        name: String,
+    },
     /// Starts verifying every byte on every disk now
     Scrub,
     /// Makes an access key, and shows its secret this once. It has no rights until granted some
@@ -339,6 +349,9 @@ pub struct Status {
     pub disputed: u64,
     /// By name.
     pub nodes: Vec<NodeStatus>,
+    /// The host names that `add-host` has listed.
+    #[serde(default)]
+    pub hosts: Vec<String>,
     /// Their names.
     pub buckets: Vec<String>,
     /// The names of those that anybody may read.

@@ -6,6 +6,7 @@ pub mod api;
 mod commands;
 mod console;
 pub mod disputes;
+pub mod hosts;
 mod maintenance;
 mod objects;
 pub mod parting;

@@ -79,6 +79,9 @@ async fn restore(daemon: &Daemon, saved: SavedSettings) -> Result<Restored> {
                         Change::Configure { bucket, setting } => {
                             host.coordinator().configure(bucket, setting).await?;
                         }
+                        Change::SetTerms { topic, text } if topic.bears_on_rights() => {
+                            host.coordinator().set_terms(topic, &text).await?;
+                        }
                         change => drop(host.restore_guard().reshape(change).await?),
                     }
                 }

@@ -35,6 +35,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         let found = map.buckets().filter(|it| kinds.contains(&it.settings.public_read));
         found.map(|it| it.name.clone()).collect()
     };
+    warnings.extend(super::hosts::warning(&map));
     warnings.extend(service::room_warning(&nodes));
     warnings.extend(super::settings::lost_rules_warning(&map));
     let disputed = disputes::count(&nodes);
@@ -58,6 +59,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         doubted: map.doubted().count(),
         doubts: doubts(&map),
         nodes,
+        hosts: map.hosts().map(String::from).collect(),
         buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
         grouping_depths: (map.buckets().filter(|bucket| bucket.grouping_depth > 0))
             .map(|bucket| (bucket.name.clone(), bucket.grouping_depth))

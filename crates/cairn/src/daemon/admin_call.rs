@@ -56,6 +56,8 @@ pub enum AdminCall {
     Disputed(DiskId, Key),
     /// Answered with the disks that fail a trial, and how. The node must know the third feature level.
     ExerciseDisks,
+    /// Answered with the unlisted hosts that the node has served. It must know the fourth feature level.
+    SeenHosts,
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -79,6 +81,7 @@ impl AdminCall {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
             Self::AdminUrl | Self::CurrentVersion(..) => 3,
             Self::IsFinishing => 1,
+            Self::SeenHosts => 3,
             Self::Identify | Self::IsStopping => 3,
             Self::ExerciseDisks => TRIAL_TIMEOUT.as_secs() + 2,
             Self::OpenMissingDisks | Self::Disputed(..) => 30,
@@ -136,6 +139,7 @@ impl Daemon {
             AdminCall::ExerciseDisks => {
                 return Ok(to_value(self.host()?.exercise_disks(TRIAL_TIMEOUT).await)?);
             }
+            AdminCall::SeenHosts => return Ok(to_value(self.hosts.seen())?),
             AdminCall::Identify => return Ok(to_value(self.instance)?),
             AdminCall::AdminUrl => {
                 let listen = &self.config.listen;

@@ -147,7 +147,8 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
 /// Finishes an upgrade, since all nodes have started from one program. Says whether that is done.
 async fn raise_level(manifest: &Manifest) -> bool {
     let client = AdminClient::of(manifest, &manifest.nodes[0]);
-    let raise = tokio::task::spawn_blocking(move || client.execute(&Command::RaiseLevel));
+    let command = Command::RaiseLevel(crate::admin::hosts::HostChoices::keep_all());
+    let raise = tokio::task::spawn_blocking(move || client.execute(&command));
     matches!(raise.await, Ok(Ok(_)))
 }
 

@@ -320,14 +320,16 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             that sends its old date gets 304 for If-Modified-Since, and passes If-Unmodified-Since, \
             though the bytes have changed. Empty such clients' caches. No object is lost."
             .into(),
-        Command::RaiseLevel => "After this, no node can go back to a release that lacks the new \
+        Command::RaiseLevel(_) => "After this, no node can go back to a release that lacks the new \
             features. From level 4 on, links of Signature Version 2 get 403, unless \
-            `s3.presigned_v2` is set."
+            `s3.presigned_v2` is set. And a host name with a dot gets 400 unless it is listed, so \
+            give --add-host for any that has had no request since the nodes were upgraded."
             .into(),
         Command::NeverRestored { promised: true } => "This promises that no machine, and not etcd, \
             is ever put back to a snapshot or a backup. If one is, nodes may serve old values, and \
             writes may be lost."
             .into(),
+        Command::RemoveHost { name } => format!("Whoever uses {name} will be refused from now on."),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::Drain(_)
         | Command::Undrain(_)
@@ -336,6 +338,7 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::GiveUp(_)
         | Command::NeverRestored { promised: false }
         | Command::Scrub
+        | Command::AddHost { .. }
         | Command::CreateKey { .. }
         | Command::CreateBucket { .. }
         | Command::Grant { .. }

@@ -28,6 +28,9 @@ pub fn headline(status: &Status) -> String {
     if status.never_restored {
         text += "\nNever restored: it starts by itself after a power cut, and no backup may be put back.";
     }
+    if !status.hosts.is_empty() {
+        text += &format!("\nHosts: {}.", status.hosts.join(", "));
+    }
     let mut maintenance = BTreeMap::<_, Vec<_>>::new();
     for node in &status.nodes {
         if let Some(until) = &node.maintenance_until {

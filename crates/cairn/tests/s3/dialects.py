@@ -8,6 +8,7 @@ from xml.etree import ElementTree
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
+from intruders import command
 from operations import cors
 from support import CLUSTER, ENDPOINTS, MIB, BucketTest, etag
 from wire import Form, Request, Signed
@@ -48,6 +49,7 @@ class Fields(Test):
 
     def test_behind_a_proxy_a_location_has_the_host_and_scheme_that_the_client_used(self):
         upload, _ = self.upload_one_part("key", b"part")
+        command("add-host", name="files.example")
         proxied = {"Host": "files.example", "X-Forwarded-Proto": "https"}
         target = f"{self.path}?uploadId={upload['UploadId']}"
         answer = Signed("POST", target, list_of_one_part(b"part"), proxied).send()

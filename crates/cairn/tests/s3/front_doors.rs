@@ -6,7 +6,7 @@ use cairn_xtask::debian;
 use cairn_xtask::python::Client;
 
 use crate::harness::{Balancer, Cluster};
-use crate::{cluster, run, run_with};
+use crate::{cluster, run_with};
 
 fn path() -> (&'static str, OsString) {
     debian::install().unwrap();
@@ -52,39 +52,6 @@ fn a_spent_stream_is_not_stored_through_an_nginx_that_speaks_http_2() {
         &cluster,
         &[("CAIRN_DOOR", balancer.url.as_str().into()), socket],
     );
-}
-
-#[test]
-fn with_no_domain_a_host_that_may_name_a_bucket_leads_to_no_other() {
-    run("hosts.Hosts", &cluster(&[]));
-}
-
-#[test]
-fn with_no_domain_a_key_that_begins_with_its_buckets_name_is_taken_for_no_other() {
-    run("hosts.SameNameTwice", &cluster(&[]));
-}
-
-#[test]
-fn a_cluster_may_be_named_after_its_bucket_if_that_name_is_its_domain() {
-    run("hosts.NamedAfterItsBucket", &cluster(&["--set", "s3.domain=files.example.test"]));
-}
-
-#[test]
-#[should_panic(expected = "b'new' != b'value' : another key was overwritten")]
-fn known_issue_with_no_domain_a_host_that_names_a_missing_bucket_leads_to_another() {
-    run("hosts.MissingBucket", &cluster(&[]));
-}
-
-#[test]
-#[should_panic(expected = "400 != 200 : a read by path is refused")]
-fn known_issue_a_bucket_with_no_owner_that_is_named_after_the_host_stops_reads() {
-    run("hosts.BucketWithNoOwner", &cluster(&[]));
-}
-
-#[test]
-#[should_panic(expected = "400 != 200 : a read by path is refused")]
-fn known_issue_only_one_name_of_a_cluster_may_begin_with_a_buckets() {
-    run("hosts.SecondName", &cluster(&["--set", "s3.domain=files.example.test"]));
 }
 
 #[test]

@@ -1,84 +1,71 @@
-"""Hosts that begin with a bucket's name, and are not under `s3.domain`."""
+"""Hosts that are not under `s3.domain`."""
 
-from botocore.config import Config
-from intruders import Key
-from operations import WRITE
-from support import BucketTest, client
+from intruders import Key, ask_admin, command
+from support import ENDPOINTS, BucketTest
 from wire import Request, Signed
 
 REFUSED = (400, "InvalidRequest")
 
 
-class Hosts(BucketTest):  # type: ignore[misc]
+class AtAHost(BucketTest):  # type: ignore[misc]
     def setUp(self) -> None:
         super().setUp()
         self.put("key")
-        self.path, self.named = f"/{self.bucket}/key", f"docs.{self.bucket}"
-        self.host = {"Host": f"{self.named}.example.test:9000"}
+        self.path = f"/{self.bucket}/key"
 
-    def test_a_request_that_may_mean_the_hosts_bucket_acts_on_no_other(self) -> None:
-        self.s3.create_bucket(Bucket=self.named)
+    def status_at(self, host: str) -> int:
+        return int(Signed("GET", self.path, headers={"Host": host}).send().status)
+
+
+class Hosts(AtAHost):
+    def test_a_request_for_an_unknown_host_acts_on_no_bucket(self) -> None:
+        theirs = f"{self.bucket}-theirs"
+        Key(creates=True).s3.create_bucket(Bucket=theirs)
         requests = [("PUT", self.path), ("DELETE", self.path), ("GET", self.path), ("GET", "/"), ("GET", "/a.jpg"), ("PUT", "/done.txt")]
-        for host in self.host["Host"], f"{self.named.upper()}.localhost.":
+        for host in f"{self.bucket}.example.test:9000", f"{self.bucket.upper()}.localhost.", "missing.example.test", f"{theirs}.example.test":
             for method, path in requests:
                 self.assertEqual(Signed(method, path, headers={"Host": host}).send().outcome, REFUSED, (method, path))
         self.assert_holds("key", b"value")
         self.assert_fails("404", self.s3.head_bucket, Bucket="done.txt")
-        self.assertEqual(Signed("DELETE", f"/{self.named}", headers=self.host).send().outcome, REFUSED)
-        self.s3.head_bucket(Bucket=self.named)
 
-    def test_a_key_does_not_shut_itself_out_by_creating_a_bucket(self) -> None:
-        self.assertEqual(Signed("PUT", f"/{self.named}", headers=self.host).send().outcome, REFUSED)
-        self.assertEqual(Signed("GET", self.path, headers=self.host).send().body, b"value")
-
-    def test_another_keys_bucket_shuts_nobody_out(self) -> None:
-        self.assertEqual(Signed("PUT", f"/{self.named}", **Key(creates=True).identity).send().status, 200)
-        identities: list[dict[str, str]] = [{}, Key(WRITE, self.bucket).identity]
-        for identity in identities:
-            self.assertEqual(Signed("GET", self.path, headers=self.host, **identity).send().body, b"value")
-
-    def test_a_new_owner_lets_keys_for_all_buckets_read_again(self) -> None:
-        tenant = Key(creates=True)
-        self.assertEqual(Signed("PUT", f"/{self.named}", **tenant.identity).send().status, 200)
-        tenant.revoke()
-        Key("owner", self.named)
-        self.assertEqual(Signed("GET", self.path, headers=self.host).send().body, b"value")
-
-    def test_a_write_that_may_mean_another_keys_bucket_changes_no_other(self) -> None:
-        self.assertEqual(Signed("PUT", f"/{self.named}", **Key(creates=True).identity).send().status, 200)
-        for method, body in ("PUT", b"new"), ("DELETE", b""):
-            self.assertEqual(Signed(method, self.path, body, self.host).send().outcome, REFUSED)
-        self.assert_holds("key", b"value")
-        stranger = Key(WRITE, self.bucket).identity
-        self.assertEqual(Signed("PUT", self.path, b"new", self.host, **stranger).send().status, 200)
-
-    def test_a_cluster_may_be_reached_by_any_name_that_is_no_buckets(self) -> None:
-        # These are the bytes of the put in `MissingBucket`, from a client that means the path.
-        self.assertEqual(Signed("PUT", self.path, b"new", {"Host": "missing.example.test"}).send().status, 200)
-        self.assert_holds("key", b"new")
-
-    def test_an_address_names_no_bucket(self) -> None:
-        self.s3.create_bucket(Bucket="127")
-        self.assertEqual(Signed("GET", self.path).send().body, b"value")
-
-    def test_who_has_no_key_cannot_tell_whether_a_host_names_a_bucket(self) -> None:
-        # Version 2 does not sign the host, so a link's holder can try any.
-        link = client(config=Config(signature_version="s3")).generate_presigned_url("get_object", self.at("key"))
-        self.s3.create_bucket(Bucket=self.named)
-        self.assertEqual(Request("GET", link, headers=self.host).send().body, b"value")
-        self.assertEqual(Request("GET", link.split("?")[0], headers=self.host).send().outcome, (403, "AccessDenied"))
-        self.assertEqual(Signed("GET", self.path, headers=self.host, secret_key="wrong").send().outcome, (403, "SignatureDoesNotMatch"))
-
-
-class SameNameTwice(BucketTest):  # type: ignore[misc]
-    def test_a_key_may_begin_with_its_buckets_name(self) -> None:
-        self.put("key")
-        answer = Signed("PUT", f"/{self.bucket}/key", b"new", {"Host": f"{self.bucket}.example.test"}).send()
-        self.assertEqual(self.read("key"), b"value", "another key was overwritten")
+    def test_nor_does_one_that_is_not_signed(self) -> None:
+        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        answer = Request("GET", ENDPOINTS[0] + self.path, headers={"Host": "missing.example.test"}).send()
         self.assertEqual(answer.outcome, REFUSED)
+        self.assertRegex(answer.body, b"s3.domain.*add-host")
+
+    def test_an_address_or_a_name_with_no_dot_names_no_bucket(self) -> None:
+        self.s3.create_bucket(Bucket="127")
+        for host in "127.0.0.1", "[::1]:9000", "[::ffff:127.0.0.1]", "localhost", "cairn.:9000":
+            self.assertEqual(self.status_at(host), 200, host)
+
+    def test_a_listed_host_is_served_at_once_by_every_node_until_it_is_removed(self) -> None:
+        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+
+        def statuses() -> set[int]:
+            return {Request("GET", it + self.path, headers={"Host": "Cdn.example.test.:443"}).send().status for it in ENDPOINTS}
+
+        self.assertIn("cdn.example.test", command("add-host", name="CDN.example.test")["message"])
+        self.assertEqual((statuses(), self.status_at("docs.cdn.example.test")), ({200}, 400))
+        command("remove-host", name="cdn.example.test")
+        self.wait_for("every node to refuse it", lambda: statuses() == {400})
+
+    def test_a_bucket_that_is_named_after_listed_hosts_stops_no_request(self) -> None:
+        hosts, tenant = ("files.example.test", "files.inner.test"), Key(creates=True)
+        for host in hosts:
+            command("add-host", name=host)
+        self.assertEqual(Signed("PUT", "/files", headers={"Host": hosts[0]}, **tenant.identity).send().status, 200)
+        tenant.revoke()
+        for host in hosts:
+            self.assertEqual(Signed("PUT", self.path, host.encode(), {"Host": host}).send().status, 200)
+            self.assertEqual(Signed("GET", self.path, headers={"Host": host}).send().body, host.encode())
+
+    def test_only_a_name_can_be_listed(self) -> None:
+        for name in "", "https://a.test", "a.test:9000", "*.a.test", "10.0.0.1":
+            self.assertEqual(ask_admin("POST", "/v1/commands", body={"command": "add-host", "name": name}).status, 409, name)
 
 
-class NamedAfterItsBucket(BucketTest):  # type: ignore[misc]
+class NamedAfterItsBucket(AtAHost):
     """The cluster is at `files.example.test`, and `s3.domain` says so."""
 
     def test_the_bucket_is_reached_by_path_and_by_host(self) -> None:
@@ -87,29 +74,17 @@ class NamedAfterItsBucket(BucketTest):  # type: ignore[misc]
         self.assertEqual(Signed("PUT", "/files/files/key", b"value", host).send().status, 200)
         self.assertEqual(Signed("GET", "/files/key", headers={"Host": "files.files.example.test"}).send().body, b"value")
 
-
-class MissingBucket(BucketTest):  # type: ignore[misc]
-    def test_a_put_into_a_missing_bucket_changes_no_other(self) -> None:
-        self.put("key")
-        Signed("PUT", f"/{self.bucket}/key", b"new", {"Host": "missing.example.test"}).send()
-        self.assertEqual(self.read("key"), b"value", "another key was overwritten")
+    def test_a_host_under_the_domain_cannot_be_listed(self) -> None:
+        answer = ask_admin("POST", "/v1/commands", body={"command": "add-host", "name": "node1.files.example.test"})
+        self.assertIn(b"names a bucket", answer.body)
 
 
-class BucketWithNoOwner(BucketTest):  # type: ignore[misc]
-    def test_a_key_for_all_buckets_reads_by_path(self) -> None:
-        self.put("key")
-        tenant = Key(creates=True)
-        self.assertEqual(Signed("PUT", "/files", **tenant.identity).send().status, 200)
-        tenant.revoke()
-        answer = Signed("GET", f"/{self.bucket}/key", headers={"Host": "files.example.test"}).send()
-        self.assertEqual(answer.status, 200, "a read by path is refused")
+class BeforeTheRaise(AtAHost):
+    def test_any_host_is_served(self) -> None:
+        self.assertEqual([self.status_at(f"{it}.example.test") for it in ("balancer", "stray")], [200, 200])
+        self.assertEqual(Request("GET", ENDPOINTS[0] + self.path, headers={"Host": "denied.example.test"}).send().status, 403)
 
 
-class SecondName(BucketTest):  # type: ignore[misc]
-    """The cluster is at `files.example.test`, as `s3.domain` says, and at `files.inner.test`."""
-
-    def test_a_bucket_is_read_by_path_at_either(self) -> None:
-        self.put("key")
-        self.s3.create_bucket(Bucket="files")
-        answer = Signed("GET", f"/{self.bucket}/key", headers={"Host": "files.inner.test"}).send()
-        self.assertEqual(answer.status, 200, "a read by path is refused")
+class AfterTheRaise(AtAHost):
+    def test_only_those_that_were_added_are_served(self) -> None:
+        self.assertEqual([self.status_at(f"{it}.example.test") for it in ("balancer", "quiet", "stray")], [200, 200, 400])

@@ -7,6 +7,7 @@ mod defaults;
 mod front_doors;
 #[path = "../harness/mod.rs"]
 mod harness;
+mod hosts;
 mod rotten_tags;
 mod small_extents;
 

@@ -70,6 +70,7 @@ impl Map {
     }
 
     pub(super) fn forget_withdrawals(&mut self, bucket: BucketId) {
+        self.forget_terms(crate::Topic::of_bucket(bucket));
         let about_it = self.withdrawals.keys().filter(|it| it.bucket() == Some(bucket));
         for privilege in about_it.cloned().collect::<Vec<_>>() {
             self.withdrawals.remove(&privilege);
@@ -110,6 +111,7 @@ impl Map {
     pub(super) fn remove_access_key(&mut self, id: &str) -> Applied {
         self.access_keys.remove(id).ok_or(Refusal::NoSuchAccessKey)?;
         self.creations.remove(id);
+        self.forget_terms([crate::Topic::KeyPolicy(id.into())]);
         *self.revocations.entry(id.into()).or_default() += 1;
         self.fence_rights();
         let granted = self

@@ -37,6 +37,10 @@ impl Map {
                 self.recall_withdrawal(privilege, times);
                 Ok(())
             }
+            CatalogEntry::Terms { ref topic, count, ref text } => {
+                self.recall_terms(topic, count, text);
+                Ok(())
+            }
             CatalogEntry::Kept { bucket, count, ref setting } => {
                 self.recall_setting(bucket, count, setting)
             }

@@ -20,9 +20,14 @@ impl Map {
         let Some(bucket) = self.bucket(id) else { return Ok(()) };
         let mut settings = bucket.settings.clone();
         settings.replace(new.clone());
-        let added_bytes = settings.kept_bytes().saturating_sub(bucket.settings.kept_bytes());
+        self.check_room(settings.kept_bytes().saturating_sub(bucket.settings.kept_bytes()))
+    }
+
+    /// The same for anything that each disk is to keep.
+    pub(crate) fn check_room(&self, added_bytes: u64) -> Result<(), Refusal> {
         let is_too_much = || {
             let held_bytes: u64 = self.buckets().map(|it| it.settings.kept_bytes()).sum();
+            let held_bytes = held_bytes + self.terms_bytes() as u64;
             let room_bytes = |disk: &Disk| LEAST_KEPT_BYTES.max(disk.capacity_bytes / KEPT_SHARE);
             self.disks().any(|it| !it.is_lost() && held_bytes + added_bytes > room_bytes(it))
         };

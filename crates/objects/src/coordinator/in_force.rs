@@ -9,7 +9,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use cairn_map::{Bucket, BucketId, Change, Epoch, Grant, Map, Public, Refusal, Rule, Setting};
+use cairn_map::{
+    Bucket, BucketId, Change, Epoch, Grant, Map, Public, Refusal, Rule, Setting, Topic,
+};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
@@ -71,13 +73,29 @@ impl Coordinator {
         if needs_barrier { self.barrier(id).await } else { Ok(()) }
     }
 
+    /// Replaces the terms of a bucket, or with no text deletes them. [`Error::Full`] is as above.
+    pub async fn set_terms(self: &Arc<Self>, topic: Topic, text: &str) -> Result<(), Error> {
+        let map = self.change(Change::SetTerms { topic, text: text.into() }).await?;
+        self.enforce(map.fenced_at()).await
+    }
+
+    /// The same for the policy of a key.
+    pub async fn set_policy(self: &Arc<Self>, id: &str, text: &str) -> Result<(), RightsError> {
+        let set = Change::SetTerms { topic: Topic::KeyPolicy(id.into()), text: text.into() };
+        self.change_rights(id, set).await.map(drop)
+    }
+
     /// A bucket whose settings may be shown: they lack no acknowledged change, and no request that
     /// begins after this call goes by earlier ones, through any node.
     pub async fn bucket_in_force(self: &Arc<Self>, id: BucketId) -> Result<Arc<Bucket>, Error> {
+        crate::Registers::bucket_in(&*self.terms_in_force(id).await?, id).cloned()
+    }
+
+    /// A map of which the same is true for that bucket's settings and terms.
+    pub async fn terms_in_force(self: &Arc<Self>, id: BucketId) -> Result<Arc<Map>, Error> {
         let map = self.current_map().await?;
-        let bucket = crate::Registers::bucket_in(&map, id)?;
-        self.enforce(map.settings_fenced_by(bucket)).await?;
-        Ok(bucket.clone())
+        self.enforce(map.settings_fenced_by(crate::Registers::bucket_in(&map, id)?)).await?;
+        Ok(map)
     }
 
     /// Sets one thing that a key may do, and gives a map that has that.

@@ -466,7 +466,7 @@ fn is_reseated(raised_at: Epoch) -> impl Fn(&Map, &[u8], &Stat) -> bool {
 }
 
 fn is_setting(entry: &CatalogEntry) -> bool {
-    matches!(entry, CatalogEntry::Kept { .. })
+    matches!(entry, CatalogEntry::Kept { .. } | CatalogEntry::Terms { .. })
 }
 
 fn lacks_setting(map: &Map, entry: &CatalogEntry) -> bool {

@@ -13,7 +13,6 @@ use cairn_map::{AccessKey, Bucket, Epoch, Map, Public, Right};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
 pub use self::lapse::InUse;
-use super::host::Host;
 use super::now_s;
 use super::session::Session;
 use super::usage::{Subject, Usage};
@@ -43,8 +42,6 @@ pub struct Application<'a> {
     pub signer: Option<&'a Signer>,
     pub need: Need,
     pub bucket: &'a str,
-    /// A host outside the domain, which the signer may have meant to name another bucket.
-    pub other_host: Option<Host>,
     pub usage: Usage,
     /// The bucket that a copy reads from, and what there.
     pub source: Option<(Box<str>, Usage)>,
@@ -137,9 +134,6 @@ impl Application<'_> {
     fn judge(&self, map: &Map) -> S3Result<Permit> {
         let current = self.signer.map(|it| it.current(map)).transpose()?;
         let signer = current.as_ref();
-        if let Some((host, signer)) = self.other_host.as_ref().zip(signer) {
-            host.check(map, &signer.key, self.bucket, self.need)?;
-        }
         let find = |name: &str, right, usage: &Usage| match map.bucket_named(name) {
             Some(bucket) => check(signer, right, bucket, usage).map(|()| Access {
                 bucket: bucket.clone(),

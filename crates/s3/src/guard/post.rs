@@ -91,8 +91,6 @@ impl Guard {
             signer: Some(signer),
             need: operation.need,
             bucket,
-            // Its policy names the bucket.
-            other_host: None,
             usage,
             source: None,
             adds_data: true,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cairn_cluster::key;
-use cairn_map::{BucketId, Map, NodeId, Rule, Setting, Settings};
+use cairn_map::{BucketId, Map, NodeId, Rule, Setting, Settings, Terms, Topic};
 use cairn_sim::Violation;
 use cairn_sim::cluster::{Crash, until_nothing};
 use cairn_store::{Key, Version};
@@ -91,6 +91,46 @@ fn a_restored_registry_has_the_last_quota() {
     holds_thanks_to(Rule::Catalogs, async |stage| {
         let later = Settings { quota_bytes: Some(1 << 30), ..Settings::default() };
         restore_after_setting(stage, later.clone(), later).await
+    });
+}
+
+/// Gives the first answer of READER.
+async fn policy_of(stage: &Stage, bucket: BucketId) -> Result<Option<Terms>, Violation> {
+    let mut found = None;
+    until_nothing(async || {
+        let find = move |map: &Map| {
+            map.bucket(bucket).map(|_| map.terms(&Topic::BucketPolicy(bucket))).ok_or(())
+        };
+        let reader = stage.machine(READER);
+        let answer = reader.perform(async move |host| host.coordinator().look_up(find).await).await;
+        found = answer.and_then(Result::ok).and_then(Result::ok);
+        found.is_none().then(|| "no answer".into())
+    })
+    .await?;
+    Ok(found.flatten())
+}
+
+#[test]
+fn a_restored_registry_has_the_last_policy_and_that_only_forbids() {
+    holds_thanks_to(Rule::Catalogs, async |stage| {
+        let bucket = create(&stage).await.id;
+        let set = async |text: String| {
+            let (writer, topic) = (stage.machine(WRITER), Topic::BucketPolicy(bucket));
+            let made =
+                writer.perform(async move |host| host.coordinator().set_terms(topic, &text).await);
+            made.await.expect("it runs").expect("all is well");
+        };
+        set("allow".into()).await;
+        let backup = Backup::of(&stage).await;
+        let last = "deny".repeat(1000);
+        stage.machine(C).crash(Crash::Power);
+        set(last.clone()).await;
+        backup.restore(&stage);
+        stage.machines().iter().for_each(|machine| machine.start());
+        match policy_of(&stage, bucket).await? {
+            Some(Terms { text, only_forbids: true }) if *text == last => Ok(()),
+            found => Err(Violation(format!("the cluster went back on a policy: {found:?}"))),
+        }
     });
 }
 
