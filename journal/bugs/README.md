@@ -269,6 +269,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [On very slow disks a node lets the whole crowd in between two batches, or refuses all of it](shedding-lapses-between-batches.md) | **partly fixed** |
 | [A disk that is too full to catch up gives errors with one node away](too-full-to-catch-up.md) | **partly fixed** |
 | [Changing a long object's tags keeps a catch-up or a rebuild from ending](tags-starve-a-copy.md) | **partly fixed** |
+| [A full disk of tiny objects that is emptied stays full for good](an-emptied-disk-stays-full.md) | fixed |
 | [A full disk cannot take a long copy that only replaces as many bytes](no-room-to-replace-a-long-object.md) | fixed |
 | [Two healthy members serve nothing while the third and the registry are both down](two-members-and-no-registry.md) | **open** |
 | [A node that cannot write its `state_dir`, or reach its peers, stops rebuilds and drains](a-broken-node-stops-healing.md) | fixed |

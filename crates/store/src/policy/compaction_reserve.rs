@@ -39,7 +39,9 @@ impl CompactionReserve {
         let saved = self.awaited.map_or(0, |(extents, since)| {
             ((demand.clock - since) / FILLED_PER_SAVED).min(extents.into()) as u32
         });
-        (demand.promised + saved).clamp(demand.whole - self.lendable(demand), demand.whole)
+        // The index shrinks as keys are forgotten, but the input of a running compaction does not.
+        let most = demand.whole.max(demand.promised);
+        (demand.promised + saved).clamp(demand.whole - self.lendable(demand), most)
     }
 
     /// What a compaction waits for beyond that. Garbage collection frees it as fast as it can.

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use super::Store;
 use super::walks::{Job, WalkId};
 use crate::Edge;
-use crate::index::{IndexStream, Run, RunBuilder, half_bytes};
+use crate::index::{IndexStream, Run, RunBuilder, RunId, half_bytes};
 use crate::place::ExtentId;
 use crate::policy::runs_to_compact;
 use crate::scheduler::Dependency;
@@ -35,6 +35,8 @@ pub struct Compaction {
     /// The most that it should take.
     extents: u32,
     free_at_start: u32,
+    /// It may take the one extent that is kept for checkpoints, and leaves them room in it.
+    shares_last_extent: bool,
     /// The whole run, once it has been written.
     written: Option<Dependency>,
 }
@@ -48,6 +50,11 @@ pub struct Compactions {
     tight: bool,
     /// A compaction ran out of room, and none is tried until more than this many extents are free.
     failed_with_free: u32,
+    /// The most that it should have taken. A smaller one is tried with so much less.
+    failed_extents: u32,
+    /// The newest run when runs were last [packed](Store::pack_newest_runs). If that ran out of room,
+    /// it is still the newest.
+    packed_from: Option<RunId>,
     /// A checkpoint would free some index extents.
     pub retired: bool,
     /// What abandoned compactions wrote. It must have landed before their extents are used again.
@@ -145,35 +152,72 @@ impl Store {
         let is_bottom = inputs.len() == runs.len();
         let bytes = if is_bottom { input_bytes.min(self.index.tally.bytes) } else { input_bytes };
         let (count, extents) = (inputs.len(), self.index_extents_for(bytes));
-        let free = self.medium.extents.free_count();
-        let beyond_failure =
-            (self.compactions.failed_with_free + 1).saturating_sub(self.checkpoint_extents());
+        let shrunk = self.compactions.failed_extents.saturating_sub(extents);
+        let beyond_failure = (self.compactions.failed_with_free + 1)
+            .saturating_sub(self.checkpoint_extents() + shrunk);
         let wanted = if room == Room::Ample { extents } else { 1 };
         if !self.admit_compaction(Some(wanted.max(beyond_failure))) {
             return false;
         }
+        self.compactions.all_due &= !all;
+        self.compact_newest(count, bytes, false);
+        true
+    }
+
+    /// For a stall in which the compaction that is due does not fit. Each checkpoint in a stall writes a
+    /// tiny run, which keeps the old manifests beside it from being freed. So this compacts as many of
+    /// the newest runs as do fit, if that frees more extents than it takes. Returns whether it began.
+    pub(super) fn pack_newest_runs(&mut self) -> bool {
+        let (runs, free) = (&self.index.runs, self.medium.extents.free_count());
+        let newest = runs.first().map(|run| run.id);
+        if !self.compactions.running.is_empty() || self.compactions.packed_from == newest {
+            return false;
+        }
+        let shares_last_extent = free == 1;
+        let room = free.saturating_sub(self.checkpoint_extents()).max(shares_last_extent.into());
+        // An extent is freed with the oldest run that is in it.
+        let mut seen = BTreeSet::new();
+        let own = |run: &Arc<Run>| run.extents.iter().filter(|&&it| seen.insert(it)).count() as u32;
+        let own_extents = Vec::from_iter(runs.iter().rev().map(own));
+        let (manifest_bytes, mut bytes, mut freed, mut chosen) =
+            (self.manifest_bytes(), 0, 0, None);
+        for (count, (run, own)) in (1..).zip(runs.iter().zip(own_extents.iter().rev())) {
+            (bytes, freed) = (bytes + run.bytes, freed + own);
+            let extents = self.index_extents_for(bytes + manifest_bytes);
+            if count > 1 && extents <= room && extents < freed {
+                chosen = Some((count, bytes));
+            }
+        }
+        let Some((count, bytes)) = chosen else { return false };
+        self.compactions.packed_from = newest;
+        self.compact_newest(count, bytes, shares_last_extent);
+        true
+    }
+
+    /// Begins to compact the newest `count` runs, into one of at most about `bytes`.
+    fn compact_newest(&mut self, count: usize, bytes: u64, shares_last_extent: bool) {
         let inputs = self.index.runs[..count].to_vec();
         let run = Run::new(self.index.next_run_id(), inputs[0].cut_at);
         let compaction = Compaction {
             inputs,
-            is_bottom,
+            is_bottom: count == self.index.runs.len(),
             builder: RunBuilder::new(run, self.config.leaf_bytes),
             own_stream: (bytes > half_bytes(&self.medium.geometry).into())
                 .then(IndexStream::default),
-            extents,
-            free_at_start: free,
+            extents: self.index_extents_for(bytes),
+            free_at_start: self.medium.extents.free_count(),
+            shares_last_extent,
             written: None,
         };
-        self.compactions.all_due &= !all;
         self.compactions.running.insert(self.walks.start(Job::Compaction), compaction);
-        true
     }
 
     /// Returns whether it ended.
     fn advance_compaction(&mut self, walk: WalkId) -> bool {
-        let leave_free = self.checkpoint_extents();
+        let for_checkpoints = self.checkpoint_extents();
         let Self { compactions, medium, index, index_stream, .. } = self;
         let compaction = compactions.get(walk);
+        let leave_free = if compaction.shares_last_extent { 0 } else { for_checkpoints };
         let stream = compaction.own_stream.as_mut().unwrap_or(index_stream);
         let stored =
             compaction.builder.store(stream, medium, &mut index.cache, leave_free).is_some();
@@ -203,6 +247,7 @@ impl Store {
             // Checkpoints may have taken some of what was free at its start.
             let had = compaction.builder.run.extents.len() as u32 + leave_free;
             compactions.failed_with_free = had.min(compaction.free_at_start);
+            compactions.failed_extents = compaction.extents;
             compactions.abandoned_writes =
                 medium.scheduler.and(compactions.abandoned_writes, written);
             index.evict(&compaction.builder.run);

@@ -12,7 +12,7 @@ use super::compaction::Room;
 use super::operation::Halt;
 use super::{HoldId, Output, Phase, Store};
 use crate::block::CHECKSUM_BYTES;
-use crate::index::half_bytes;
+use crate::index::{Mirrored, half_bytes};
 use crate::place::ExtentId;
 use crate::tuning::{
     HEADROOM_SHARE, HEADROOM_WAIT_SHARE, INDEX_WEIGHT, MOST_RUNS, RESERVED_EXTENTS,
@@ -241,11 +241,20 @@ impl Store {
 
     /// What writing out the updates so far may take.
     pub(super) fn checkpoint_extents(&self) -> u32 {
-        let manifest_bytes = 8 * u64::from(self.medium.geometry.extents());
         // What a checkpoint has stored has left the free extents already.
         let stored_bytes = self.checkpoints.stored_bytes() * 4 / 5;
         let left_bytes = self.index.unwritten_bytes().saturating_sub(stored_bytes);
-        self.index_extents_for(left_bytes + manifest_bytes)
+        self.index_extents_for(left_bytes + self.extent_table_bytes())
+    }
+
+    /// About what a manifest takes for the extents. That is nearly all of it, unless runs have piled up.
+    fn extent_table_bytes(&self) -> u64 {
+        8 * u64::from(self.medium.geometry.extents())
+    }
+
+    pub(super) fn manifest_bytes(&self) -> u64 {
+        let pieces: usize = self.index.runs.iter().map(|run| run.directory.len()).sum();
+        self.extent_table_bytes() + (pieces * size_of::<Mirrored>()) as u64
     }
 
     pub(super) fn index_extents_for(&self, bytes: u64) -> u32 {
@@ -293,6 +302,7 @@ impl Store {
             && !self.start_compaction(Room::Untried)
             && !self.lend_to_gc()
             && !self.victims.take_back()
+            && !self.pack_newest_runs()
         {
             // Only a delete can still help, so it may have what a compaction was being saved for.
             self.last_resort = self.medium.extents.free_count() > self.checkpoint_extents() + 1;
