@@ -9,7 +9,7 @@ from guest import Guest
 from history import now
 from rig import REGISTRY
 from scenarios import (
-    KEPT, WITNESSES, A, B, C,
+    KEPT, VIRTUAL_MACHINES, WITNESSES, A, B, C,
     conclude, cut_the_power, first_writes, in_parallel, later_writes, probe, put_all, read_all, scenario, witnesses,
 )  # fmt: skip
 
@@ -128,12 +128,12 @@ def leave_c_behind(rig):
     time.sleep(6)
 
 
-@scenario(production=True)
+@scenario(production=True, settings=VIRTUAL_MACHINES)
 def a_virtual_machine_is_reverted_to_before_an_outage(rig, client, _seconds):
     revert_a_running_machine(rig, client, lambda: None, lambda: leave_c_behind(rig))
 
 
-@scenario(rebuild_after_s=30, production=True)
+@scenario(rebuild_after_s=30, production=True, settings=VIRTUAL_MACHINES)
 def a_virtual_machine_is_reverted_within_an_outage(rig, client, _seconds):
     """The map has not changed since the snapshot, so only A's flush counts can tell."""
     revert_a_running_machine(rig, client, lambda: leave_c_behind(rig), lambda: None)

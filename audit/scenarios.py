@@ -19,6 +19,8 @@ A, B, C = 0, 1, 2
 SCENARIOS = {}
 # Only so does a cluster take writes while a member and the registry are both out of reach, which no report then tells of.
 PHYSICAL_MACHINES = {"memory_snapshots": "false"}
+# `dev` says false. With true, a read hears all three disks or has two confirmed, and one answers nothing.
+VIRTUAL_MACHINES = {"memory_snapshots": "true"}
 
 
 @dataclass
@@ -165,7 +167,7 @@ def random_faults(rig, client, seconds, kinds=(*load.USUAL, load.tagged, load.co
     conclude(rig, client)
 
 
-@scenario(nodes=3, disks=2)
+@scenario(nodes=3, disks=2, settings=VIRTUAL_MACHINES)
 def random_on_three(rig, client, seconds):
     random_faults(rig, client, seconds)
 
@@ -182,7 +184,7 @@ def random_on_hard_disks_in_a_grouped_bucket(rig, client, seconds):
     random_faults(rig, client, seconds)
 
 
-@scenario(nodes=4, disks=2, cache="128MiB")
+@scenario(nodes=4, disks=2, cache="128MiB", settings=VIRTUAL_MACHINES)
 def random_with_objects_cached_as_they_are_put(rig, client, seconds):
     """The cache is large enough to take objects of several windows."""
     random_faults(rig, client, seconds, kinds=(load.hot, load.fresh, load.fresh, load.big, load.tagged))

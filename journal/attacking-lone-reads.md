@@ -24,6 +24,7 @@ In the first run, A and B die at time *t*. C holds *u*, which is settled, so P1 
 2. Or C flushes *v*, and goes back to *t* with its memory before its next report. No other node took part in the put.
 
 Each machine in reach is then just as in the first run, and gives *u*. Both have a `known_issue_` test in `lone_members.rs`. The simulator cannot copy a process, so the second has a put that misses C and leaves no mark.
+Since then, [`memory_snapshots = true` forbids lone reads](snapshots-of-memory-forbid-lone-reads.md).
 
 ## The load on etcd
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_map::{Day, Level, Rule, TagSet};
+use cairn_map::{Day, Level, Map, Rule, TagSet};
 use cairn_store::LatencyLimits;
 
 const MIB: u64 = 1 << 20;
@@ -40,20 +40,24 @@ pub struct Config {
     /// every partition. Further such changes wait meanwhile.
     pub fence_lull: Duration,
     /// Whether a machine may be restored from a snapshot with its memory. If so, two members are no
-    /// proof: every read also hears the third, or has the registry confirm the two.
+    /// proof: every read also hears the third, or has the registry confirm the two. And one member
+    /// [answers no read](Self::allows_lone_reads).
     ///
     /// `false` saves a call for each get and put, and lets two members serve reads while the third
-    /// and the registry are both down. That shortcut is off by default, as reads could be old after
-    /// such a restore. Take it only on physical machines. The gain in speed is not settled: the
-    /// median of three runs was 45,321 operations a second against 41,506, but the ranges overlap.
-    /// See `journal/hearing-the-third-member.md`. A cluster that is
+    /// and the registry are both down. Reads could then be old after such a restore, so only an
+    /// operator may say it. The gain in speed is not settled: the median of three runs was 45,321
+    /// operations a second against 41,506, but the ranges overlap. See
+    /// `journal/hearing-the-third-member.md`. A cluster that is
     /// [never restored](cairn_map::Map::is_never_restored) takes the shortcut whatever this says.
     pub memory_snapshots: bool,
-    /// Whether this node takes the word of one member for a read that finds no quorum.
+    /// The feature level from which `memory_snapshots` forbids lone reads. If an operator has not
+    /// [answered](Self::answer_memory_snapshots), an upgrade takes no reads away until it is finished.
+    pub memory_snapshots_bind_from: Level,
+    /// Whether this node takes the word of one member for a read that finds no quorum, where no
+    /// machine is restored with its memory.
     ///
-    /// With `false` such reads fail, so no single machine that is restored with its memory can make
-    /// them stale. That is off by default, as it makes objects unreadable of which a good copy is in
-    /// reach. Choose it if etcd or a node may be restored so. See `journal/attacking-lone-reads.md`.
+    /// With `false` such reads fail there too. That is off by default, as it makes objects unreadable
+    /// of which a good copy is in reach. See `journal/attacking-lone-reads.md`.
     pub lone_reads: bool,
     /// The least time before a read turns to another replica. It adapts upwards from here.
     pub min_hedge: Duration,
@@ -100,6 +104,7 @@ impl Default for Config {
             behind_after: Duration::from_millis(200),
             fence_lull: Duration::from_secs(1),
             memory_snapshots: true,
+            memory_snapshots_bind_from: Level::FOURTH,
             lone_reads: true,
             min_hedge: Duration::from_millis(10),
             breaker_cooldown: Duration::from_millis(500),
@@ -119,6 +124,23 @@ impl Default for Config {
 impl Config {
     /// The `lead_bytes` that each of a node's disks is worth.
     pub const LEAD_BYTES_PER_DISK: u64 = 4 * MIB;
+
+    /// Takes an operator's word on whether a machine may be restored with its memory.
+    pub fn answer_memory_snapshots(&mut self, are_possible: bool) {
+        (self.memory_snapshots, self.memory_snapshots_bind_from) = (are_possible, Level::FIRST);
+    }
+
+    /// Whether a machine of the cluster that has `map` may be restored with its memory.
+    pub fn expects_memory_snapshots(&self, map: &Map) -> bool {
+        self.memory_snapshots && !map.is_never_restored()
+    }
+
+    /// Whether one member may answer a read. A restore of its machine or of the registry, with the
+    /// memory, could make that answer stale and leave no trace.
+    pub fn allows_lone_reads(&self, map: &Map) -> bool {
+        let binds = map.level() >= self.memory_snapshots_bind_from;
+        self.lone_reads && !(binds && self.expects_memory_snapshots(map))
+    }
 
     /// How long one call may take. A busy disk gives background reads a small share of its time,
     /// and goes on with those whose caller has given up: a caller who gave up as soon as a client

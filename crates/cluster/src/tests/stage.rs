@@ -58,6 +58,8 @@ impl Stage {
             window_bytes: WINDOW as u64,
             min_part_bytes: 100,
             cache_bytes: 0,
+            // As in the middle of an upgrade, when two members are confirmed and one may answer alone.
+            memory_snapshots_bind_from: cairn_map::Level(u8::MAX),
             ..Config::default()
         }
     }

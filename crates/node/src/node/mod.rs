@@ -218,7 +218,7 @@ impl Node {
 
     /// Whether a machine may be restored with its memory. See [`Config::memory_snapshots`].
     pub fn expects_memory_snapshots(&self) -> bool {
-        self.config.memory_snapshots && !self.peek_map().is_never_restored()
+        self.config.expects_memory_snapshots(&self.peek_map())
     }
 
     pub fn route(&self, key: &[u8]) -> Result<Route, Refusal> {

@@ -8,6 +8,7 @@
 //!    failed write, which the other two would undo.
 //! 3. The registry shows afterwards that it has not been marked since.
 //! 4. Neither the registry nor the member's machine has been restored, and forgotten a mark or a write.
+//!    A restore with the memory need leave no trace, so where that may happen there are no such reads.
 
 use std::collections::BTreeMap;
 
@@ -79,7 +80,7 @@ impl Registers {
         members: &LoneMembers,
     ) -> Result<(), Refusal> {
         let node = &self.node;
-        if !node.config.lone_reads {
+        if !node.config.allows_lone_reads(&node.peek_map()) {
             return Err(Refusal::Unreachable);
         }
         let witnesses =

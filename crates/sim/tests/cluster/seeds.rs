@@ -117,6 +117,7 @@ fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
         "registry-rebuilt",
         "round-caught-up",
         "round-doubtful",
+        "runs that end with lone reads forbidden",
         "sealed_commits",
         "settled keys served",
         "settled listings served",

@@ -42,6 +42,11 @@ impl Host {
         let lone = Vec::from_iter(affected.into_iter().filter_map(may_answer));
         let reads = match lone.iter().filter(|&&may_answer| !may_answer).count() {
             _ if !self.node.config.lone_reads => "so do reads, as `lone_reads` is false".into(),
+            _ if !self.node.config.allows_lone_reads(map) => {
+                "so do reads, as `memory_snapshots` is not false. Bring a peer back, or run `cairn \
+                 admin declare-lost` for those that are gone for good"
+                    .into()
+            }
             _ if !self.last_run.lock().is_vouched && !map.is_never_restored() => {
                 "so do reads, as the registry has restarted and has not heard every node. If it was \
                  not restored from a backup, `cairn admin trust-registry` lets reads go on"

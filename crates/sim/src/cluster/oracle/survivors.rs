@@ -1,4 +1,4 @@
-//! With any two nodes away, each key that is settled must be served.
+//! With any two nodes away, each key that is settled must be served, where lone reads are allowed.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -27,6 +27,10 @@ type Openings = Vec<(DiskId, Epoch)>;
 /// For a cluster that has healed. It waits two periods of `seal_every`, and then lets no request of one
 /// node reach two others. The history checks the answers.
 pub async fn demand_settled_keys(world: &Rc<World>) -> Result<(), Violation> {
+    if !world.layout.config.allows_lone_reads(&world.map()) {
+        trace::count("runs that end with lone reads forbidden");
+        return Ok(());
+    }
     tracing::info!("FINALE: one copy of each settled key must be enough");
     // A stalled task or a slow save may outlast the storm, and several of these short periods.
     let saves = world.machines().into_iter().map(|it| it.folder().slow_save_left());

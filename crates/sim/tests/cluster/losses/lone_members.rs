@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, Mutex};
 
-use cairn_cluster::{ListQuery, Operation};
-use cairn_map::{NodeId, Presence, Rule};
+use cairn_cluster::{Config, ListQuery, Operation};
+use cairn_map::{Level, NodeId, Presence, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{now, sleep};
 use cairn_sim::cluster::machinery::{Message, REGISTRY, Timing};
-use cairn_sim::cluster::{Layout, WINDOW_BYTES, ms, until};
+use cairn_sim::cluster::{Layout, WINDOW_BYTES, ms, until, until_nothing};
 
 use crate::stage::*;
 
@@ -217,12 +217,19 @@ fn a_restored_registry_that_has_lost_the_mark_is_not_believed() {
     });
 }
 
+async fn lose_the_mark_with_the_memory(stage: Stage) -> Played {
+    lose_the_mark(stage, |stage, backup| stage.registry.turn_back(backup)).await
+}
+
+#[test]
+fn no_lone_member_believes_a_registry_that_is_turned_back_with_its_memory() {
+    holds_with(with_memory_snapshots, lose_the_mark_with_the_memory);
+}
+
 #[test]
 #[should_panic(expected = "is not linearizable")]
-fn known_issue_a_lone_member_believes_a_registry_that_is_turned_back_with_its_memory() {
-    holds(async |stage| {
-        lose_the_mark(stage, |stage, backup| stage.registry.turn_back(backup)).await
-    });
+fn known_issue_a_lone_member_believes_such_a_registry_if_an_operator_has_ruled_that_out() {
+    holds_with(on_physical_machines, lose_the_mark_with_the_memory);
 }
 
 /// The writer knows of the mark. C can call it, but hears nothing else from it, and nor does the registry.
@@ -264,17 +271,84 @@ async fn lose_an_unreported_put(stage: Stage) -> Played {
 }
 
 #[test]
+fn no_lone_member_that_is_turned_back_to_after_its_last_report_is_believed() {
+    let layout = |layout: &mut Layout| {
+        with_memory_snapshots(layout);
+        leave_no_marks(layout);
+    };
+    holds_with(layout, lose_an_unreported_put);
+}
+
+#[test]
 #[should_panic(expected = "is not linearizable")]
-fn known_issue_a_lone_member_that_is_turned_back_to_after_its_last_report_is_believed() {
-    holds_with(leave_no_marks, lose_an_unreported_put);
+fn known_issue_such_a_member_is_believed_if_an_operator_has_ruled_that_out() {
+    let layout = |layout: &mut Layout| {
+        on_physical_machines(layout);
+        leave_no_marks(layout);
+    };
+    holds_with(layout, lose_an_unreported_put);
+}
+
+#[test]
+fn with_memory_snapshots_a_survivor_serves_only_once_its_peers_are_declared_lost() {
+    holds_with(with_memory_snapshots, async |stage| {
+        stage.add_newcomer().await?;
+        stage.add_newcomer().await?;
+        let_it_settle(&stage).await;
+        let peers = [A, B].map(|node| stage.disk(node).id);
+        kill_a_and_b(&stage);
+        sleep(ms(6000)).await;
+        for (through, name) in [(READER, KEY), (WRITER, KEY), (C, "absent")] {
+            expect_errors(&stage, through, name).await?;
+        }
+        let troubles = stage.machine(READER).perform(async |host| host.troubles().await).await;
+        let troubles = format!("{troubles:?}");
+        assert!(troubles.contains("`memory_snapshots` is not false"), "{troubles}");
+        stage.order(Operation::DeclareLost(peers.into())).await?;
+        until_nothing(async || expect_served(&stage, READER, KEY).await.err().map(|it| it.0)).await
+    });
+}
+
+#[test]
+fn memory_snapshots_forbid_no_lone_read_while_the_cluster_is_never_restored() {
+    let layout = |layout: &mut Layout| {
+        with_memory_snapshots(layout);
+        layout.is_never_restored = true;
+    };
+    holds_with(layout, async |stage| {
+        let_it_settle(&stage).await;
+        let cut = stage.cut(READER, [A, B]);
+        expect_served(&stage, READER, KEY).await?;
+        drop(cut);
+        stage.order(Operation::SetNeverRestored(false)).await?;
+        sleep(ms(1000)).await;
+        let _cut = stage.cut(READER, [A, B]);
+        expect_errors(&stage, READER, KEY).await
+    });
+}
+
+#[test]
+fn with_no_answer_lone_reads_go_on_until_the_fourth_level() {
+    for (level, is_served) in [(Level::THIRD, true), (Level::FOURTH, false)] {
+        let layout = move |layout: &mut Layout| {
+            layout.config.memory_snapshots_bind_from = Config::default().memory_snapshots_bind_from;
+            layout.first_level = level;
+        };
+        holds_with(layout, async move |stage| {
+            let_it_settle(&stage).await;
+            let _cut = stage.cut(READER, [A, B]);
+            match is_served {
+                true => expect_served(&stage, READER, KEY).await,
+                false => expect_errors(&stage, READER, KEY).await,
+            }
+        });
+    }
 }
 
 #[test]
 fn without_lone_reads_no_single_restore_with_memory_gives_a_stale_read() {
     let turn_off = |layout: &mut Layout| layout.config.lone_reads = false;
-    holds_with(turn_off, async |stage| {
-        lose_the_mark(stage, |stage, backup| stage.registry.turn_back(backup)).await
-    });
+    holds_with(turn_off, lose_the_mark_with_the_memory);
     let and_leave_no_marks = move |layout: &mut Layout| {
         turn_off(layout);
         leave_no_marks(layout);

@@ -704,11 +704,16 @@ fn known_issue_a_bucket_that_is_removed_after_that_word_takes_its_hidden_objects
     });
 }
 
+fn uncached_with_memory_snapshots(layout: &mut cairn_sim::cluster::Layout) {
+    with_memory_snapshots(layout);
+    layout.config.cache_bytes = 0;
+}
+
 /// It is as if only the nodes had lost power, after which they do not wait for A.
 #[test]
 #[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
 fn known_issue_a_registry_that_is_turned_back_with_its_memory_is_believed() {
-    holds_uncached(async |stage| {
+    holds_with(uncached_with_memory_snapshots, async |stage| {
         let (old, backup) = (value(&stage).await, Backup::with_drives_of(&stage, &[B, C]).await);
         stage.put_without(C).await?;
         let with_memory = backup.registry.clone();
@@ -813,14 +818,18 @@ async fn turn_back_former_members(stage: Stage, registry_is_restored: bool) -> P
 #[test]
 #[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
 fn known_issue_former_members_that_are_turned_back_with_their_memory_serve_an_old_value() {
-    holds_uncached(async |stage| turn_back_former_members(stage, false).await);
+    holds_with(uncached_with_memory_snapshots, async |stage| {
+        turn_back_former_members(stage, false).await
+    });
 }
 
 /// They seem to have run through a restart of the registry, so they do not wait.
 #[test]
 #[should_panic(expected = "all say: the cluster went back on an acknowledged write")]
 fn known_issue_nodes_that_are_turned_back_with_their_memory_believe_a_restored_registry() {
-    holds_uncached(async |stage| turn_back_former_members(stage, true).await);
+    holds_with(uncached_with_memory_snapshots, async |stage| {
+        turn_back_former_members(stage, true).await
+    });
 }
 
 #[test]
