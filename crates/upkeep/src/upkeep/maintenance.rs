@@ -8,6 +8,7 @@ use cairn_map::{Change, DiskId, Map, NodeId, Presence, registry};
 
 use super::Host;
 use super::fitness::{Fault, place};
+use super::registry_machines::Machines;
 use crate::OperationError;
 use crate::message::Answer;
 
@@ -107,7 +108,7 @@ impl Host {
             .collect()
     }
 
-    /// Why the registry would stop if the machines of `nodes` did. A machine is known by its address.
+    /// Why the registry would stop if the machines of `nodes` did.
     ///
     /// Those of nodes that are `stopping` or in maintenance count as stopped, with their members.
     pub async fn risk_to_the_registry(
@@ -117,24 +118,17 @@ impl Host {
     ) -> Result<Option<String>, registry::Error> {
         let (voters, map) =
             (self.node.env.registry.voters().await?, self.follower().refresh().await?);
-        let runs_on = |voter: &registry::Voter, id| {
-            let address = map.node(id).and_then(|it| it.address.parse::<SocketAddr>().ok());
-            address.is_some_and(|it| voter.addresses.contains(&it.ip().to_canonical()))
+        let machine = |id| {
+            let address = map.node(id)?.address.parse::<SocketAddr>().ok()?;
+            Some(address.ip().to_canonical())
         };
-        let (going, others): (Vec<_>, Vec<_>) =
-            voters.iter().partition(|it| nodes.iter().any(|&id| runs_on(it, id)));
-        let away = || map.maintenance().map(|(id, _)| id).chain(stopping.iter().copied());
-        let left =
-            others.iter().filter(|it| it.answers && !away().any(|id| runs_on(it, id))).count();
-        let names = Vec::from_iter(going.iter().map(|it| it.name.as_str())).join(" and ");
-        Ok((!going.is_empty() && left <= voters.len() / 2).then(|| {
-            format!(
-                "etcd's member {names} runs there too, and only {left} of its {} members would be left that \
-                 answer at `registry.etcd` and are not in maintenance, so writes would fail; bring the \
-                 others back first, or give --etcd-stays if the machine and etcd keep running",
-                voters.len()
-            )
-        }))
+        let away = map.maintenance().map(|(id, _)| id).chain(stopping.iter().copied());
+        let machines = Machines {
+            all: map.node_ids().filter_map(machine).collect(),
+            going: nodes.iter().copied().filter_map(machine).collect(),
+            away: away.filter_map(machine).collect(),
+        };
+        Ok(machines.risk_to(&voters))
     }
 
     /// Ends each maintenance whose time is up by most clocks.

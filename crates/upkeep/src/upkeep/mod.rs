@@ -20,6 +20,7 @@ mod peer;
 mod reach;
 mod readiness;
 pub mod recovery;
+mod registry_machines;
 pub mod report;
 pub mod usage;
 

@@ -25,22 +25,31 @@ impl Etcd {
         let (answers, places) =
             (join_all(channels.map(identify)), join_all(members.iter().map(addresses)));
         let (answers, places) = join(answers, places).await;
-        let voter = |(Member { id, name, .. }, addresses)| Voter {
-            name,
+        let voter = |(member, addresses): (Member, _)| Voter {
+            has_only_names: hosts(&member).all(|it| is_name(&it)),
+            answers: answers.contains(&Some(member.id)),
+            name: member.name.clone(),
             addresses,
-            answers: answers.contains(&Some(id)),
         };
         Ok(members.into_iter().zip(places).map(voter).collect())
     }
 }
 
-async fn addresses(member: &Member) -> Vec<IpAddr> {
-    let found = join_all(member.peer_urls.iter().chain(&member.client_urls).map(|it| resolve(it)));
-    found.await.into_iter().flatten().flatten().collect()
+fn hosts(member: &Member) -> impl Iterator<Item = String> {
+    let urls = member.peer_urls.iter().chain(&member.client_urls);
+    urls.filter_map(|url| Some(url.parse::<Uri>().ok()?.host()?.to_owned()))
 }
 
-async fn resolve(url: &str) -> Option<Vec<IpAddr>> {
-    let host = format!("{}:0", url.parse::<Uri>().ok()?.host()?);
+fn is_name(host: &str) -> bool {
+    host != "localhost" && host.trim_matches(['[', ']']).parse::<IpAddr>().is_err()
+}
+
+async fn addresses(member: &Member) -> Vec<IpAddr> {
+    join_all(hosts(member).map(resolve)).await.into_iter().flatten().flatten().collect()
+}
+
+async fn resolve(host: String) -> Option<Vec<IpAddr>> {
+    let host = format!("{host}:0");
     let found = timeout(MEMBER_TIMEOUT, lookup_host(host)).await.ok()?.ok()?;
     Some(found.map(|it| it.ip().to_canonical()).collect())
 }
