@@ -30,6 +30,11 @@ pub struct Authority {
 }
 
 impl Authority {
+    /// Whether one has been made, with its key in `private`.
+    pub fn is_in(private: &Path) -> bool {
+        private.join(KEY_FILE).exists()
+    }
+
     /// The one whose key is in `private` and whose certificate is in `public`, made if need be.
     pub fn provide(private: &Path, public: &Path) -> Result<Self> {
         let (key_file, certificate_file) = (private.join(KEY_FILE), public.join(CERTIFICATE_FILE));
@@ -55,17 +60,16 @@ impl Authority {
         Ok(Self { issuer: Issuer::new(params, key), verifier })
     }
 
-    /// Writes the certificate and the key that a node's configuration names, if there are none or the
-    /// node has moved. One that somebody else has signed is left alone.
+    /// Writes the certificate and the key that a node's configuration names, if there are none, or the
+    /// node has moved or has a new `s3.domain`. One that somebody else has signed is left alone.
     pub fn certify(&self, node: &Config) -> Result<()> {
         let Some(tls) = &node.tls else { return Ok(()) };
-        let host = node.tls_host();
-        if tls.certificate_file.exists()
-            && !self.has_signed_for_another(&tls.certificate_file, &host)
-        {
+        let (host, file) = (node.tls_host(), &tls.certificate_file);
+        let names = [vec![host.clone()], node.tls_names().of_domain].concat();
+        if file.exists() && !names.iter().any(|name| self.has_signed_for_another(file, name)) {
             return Ok(());
         }
-        let mut params = CertificateParams::new([host.clone()])?;
+        let mut params = CertificateParams::new(names)?;
         params.distinguished_name.push(DnType::CommonName, host);
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
         params.use_authority_key_identifier_extension = true;
@@ -77,6 +81,7 @@ impl Authority {
     /// Whether the certificate in `file` is this authority's, and is not for `host`.
     fn has_signed_for_another(&self, file: &Path, host: &str) -> bool {
         use CertificateError::{NotValidForName, NotValidForNameContext};
+        let host = host.replace('*', "any-bucket");
         let (Ok(certificate), Ok(host)) = (CertificateDer::from_pem_file(file), host.try_into())
         else {
             return false;

@@ -20,6 +20,9 @@ pub struct Manifest {
     pub region: String,
     /// What the admin endpoint asks for.
     pub admin_token: String,
+    /// What it asked for before, the latest first. A node goes on with that until it restarts.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_admin_tokens: Vec<String>,
     /// Who signed the nodes' certificates, if they have some and the system's authorities did not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub authority_file: Option<PathBuf>,
@@ -75,17 +78,23 @@ impl Manifest {
             secret_key: key.secret.clone(),
             region: config.s3.region_for_clients().into(),
             admin_token: config.admin_token()?,
+            earlier_admin_tokens: Vec::new(),
             authority_file: config.authority_file(),
             nodes,
             other_pid_files: Vec::new(),
         })
     }
 
-    /// Keeps the region of the file in `folder` if that is still the nodes' own, as they may run a
-    /// release that takes no other.
-    pub(crate) fn keeping_region_in(self, folder: &Path, config: &Config) -> Self {
-        let old = Self::load(folder).ok().filter(|it| it.region == config.s3.region);
-        Self { region: old.map_or(self.region, |it| it.region), ..self }
+    /// This one, to replace the file in `folder` while its nodes run. It keeps the tokens that they may
+    /// still have, and the region if that is still their own, as they may run a release that takes no other.
+    pub(crate) fn replacing_that_in(self, folder: &Path, config: &Config) -> Self {
+        let Ok(old) = Self::load(folder) else { return self };
+        let tokens = [old.admin_token].into_iter().chain(old.earlier_admin_tokens);
+        Self {
+            earlier_admin_tokens: tokens.filter(|it| *it != self.admin_token).collect(),
+            region: if old.region == config.s3.region { old.region } else { self.region },
+            ..self
+        }
     }
 
     /// Reads the file at `path`, or the one in that folder.

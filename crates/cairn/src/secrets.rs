@@ -74,12 +74,18 @@ pub fn read_private_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
         .with_context(|| format!("cannot understand {}", path.display()))
 }
 
-/// The first line is the cluster's secret. Any others are accepted too, while it is rotated.
-pub fn read_credentials(path: &Path) -> Result<Credentials> {
+/// One or more. The first is the cluster's secret. Any others are accepted too, while it is rotated.
+pub fn read_secrets(path: &Path) -> Result<Vec<Secret>> {
     let secrets: Vec<Secret> =
         read_private(path)?.split_whitespace().map(str::parse).collect::<Result<_, _>>()?;
-    let (current, others) = secrets.split_first().context("the file is empty")?;
-    Ok(Credentials::new(current, others))
+    ensure!(!secrets.is_empty(), "the file is empty");
+    Ok(secrets)
+}
+
+/// Those [secrets](read_secrets), as the network uses them.
+pub fn read_credentials(path: &Path) -> Result<Credentials> {
+    let secrets = read_secrets(path)?;
+    Ok(Credentials::new(&secrets[0], &secrets[1..]))
 }
 
 pub fn read_token(path: &Path) -> Result<String> {

@@ -1,20 +1,22 @@
 //! `cairn setup`: from a list of machines to a founded cluster, and the files that each needs.
 
 mod bundles;
+mod defaults;
+mod hosts;
 mod warnings;
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::net::{IpAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use cairn_map::registry::{Etcd, Registry};
-use cairn_map::{Change, Level, REPLICAS};
+use cairn_map::{Change, Level};
 
+use self::defaults::Site;
+use self::hosts::Machine;
 use crate::authority::{self, Authority};
-use crate::config::{Config, Draft, Setting, revise};
+use crate::config::{Config, Draft, Setting, read_text, revise};
 use crate::founding::{Founding, NEVER_RESTORED};
 use crate::manifest::{Manifest, ManifestNode};
 use crate::secrets::{self, SECRET_FILE, TOKEN_FILE};
@@ -50,6 +52,10 @@ pub struct SetupArgs {
     /// power cut the cluster then starts with most nodes, and most reads do not need etcd
     #[arg(long)]
     never_restored: bool,
+    /// Whether a machine, or etcd's, may ever be restored from a snapshot with its memory. If so, no
+    /// read is answered by one disk alone. Give this or --never-restored [default on loopback: false]
+    #[arg(long, value_name = "true|false")]
+    memory_snapshots: Option<bool>,
     /// The paths of each node's disks. {name} stands for the node's name
     #[arg(long, value_name = "PATH,...", value_delimiter = ',', required = true)]
     disks: Vec<String>,
@@ -66,11 +72,19 @@ pub struct SetupArgs {
     /// The S3 port of hosts that name none. The next two are used too
     #[arg(long, value_name = "P", default_value_t = 9000)]
     port: u16,
-    // Off by default, as clients must then be given the authority. Turn it on unless their network
-    // is trusted. `Config::tls` has the figures, from `journal/who-may-do-what.md`.
-    /// Serve S3 and the console over TLS, signed by an authority that is made in the folder
+    // Off by default on loopback addresses, where nobody can listen and clients would have to be given
+    // the authority. `Config::tls` has the figures, from `journal/who-may-do-what.md`.
+    /// Serve S3 and the console over TLS, signed by an authority that is made in the folder. That is
+    /// the default except on loopback addresses
     #[arg(long)]
     tls: bool,
+    // Off by default, as is the next: see `journal/what-setup-demands.md`. They spare certificates.
+    /// Serve S3 and the console in the clear, on a network that you trust
+    #[arg(long, conflicts_with = "tls")]
+    no_tls: bool,
+    /// Reach etcd, which holds every key's secret, in the clear, on a network that you trust
+    #[arg(long)]
+    plain_etcd: bool,
     /// The folder to write, which is then copied to every machine
     #[arg(long, value_name = "D", default_value = "cairn-cluster")]
     out: PathBuf,
@@ -80,28 +94,26 @@ pub struct SetupArgs {
     set: Vec<Setting>,
 }
 
-#[derive(Debug, PartialEq, Eq)]
-struct Machine {
-    ip: IpAddr,
-    port: u16,
-    zone: String,
-    name: String,
-}
-
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: SetupArgs) -> Result<()> {
-    let hosts = fs::read_to_string(&args.hosts)
-        .with_context(|| format!("cannot read {}", args.hosts.display()))?;
-    let machines = parse_hosts(&hosts, args.port)
+    let machines = hosts::parse(&read_text(&args.hosts)?, args.port)
         .with_context(|| format!("{} is wrong", args.hosts.display()))?;
+    println!("{} lists:\n\n{}\n", args.hosts.display(), hosts::describe(&machines));
     let out = std::path::absolute(&args.out)?;
     let shared = out.join("nodes");
-    let (mut files, mut nodes, mut configs) = (Vec::new(), Vec::new(), Vec::new());
+    // Once the cluster exists, an empty registry or a missing secret is a lost one, and must not be
+    // made again.
+    let is_new = !out.join(Manifest::FILE).exists();
     let file_of = |machine: &Machine| shared.join(format!("{}.toml", machine.name));
+    let old = machines.iter().map(file_of).filter(|file| !is_new && file.exists());
+    let site = Site::new(&args, &machines, old.map(|it| Config::load(&it)).collect::<Result<_>>()?);
+    let answer = args.memory_snapshots.map(|it| Setting::new("cluster.memory_snapshots", it));
+    let (mut files, mut nodes, mut configs) = (Vec::new(), Vec::new(), Vec::new());
     let (mut added, mut revised) = (Vec::new(), Vec::new());
     for machine in &machines {
         let file = file_of(machine);
-        let settings = Vec::from_iter(args.set.iter().map(|it| it.for_node(&machine.name)));
+        let settings = args.set.iter().chain(&answer);
+        let settings = Vec::from_iter(settings.map(|it| it.for_node(&machine.name)));
         // A file that is there may have been edited since.
         let config = if file.exists() {
             let (text, config) = revise(&file, &settings)
@@ -112,11 +124,11 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             }
             config
         } else {
-            let (text, config) = draft(&args, machine, machines.len())
+            let (text, config) = draft(&args, &site, machine, machines.len())
                 .finish(&settings, &shared)
                 .context("these options do not work")?;
             config.check_zone_beside(&configs)?;
-            check_stray_marks(&config, &configs)?;
+            hosts::check_new_zone(&config, &configs)?;
             check_likeness(&config, &configs)?;
             added.push(&*machine.name);
             files.push((file.clone(), text));
@@ -131,17 +143,19 @@ pub async fn run(args: SetupArgs) -> Result<()> {
         configs.push(config);
     }
     let config = configs.last().context("a cluster has nodes")?;
+    site.check(&configs)?;
 
     system::make_private_folder(&shared)?;
-    // Once the cluster exists, an empty registry or a missing secret is a lost one, and must not be
-    // made again.
-    let is_new = !out.join(Manifest::FILE).exists();
     if is_new {
         secrets::provide(&shared)?;
     }
-    if args.tls {
+    if args.tls || (site.certifies() && !added.is_empty()) || Authority::is_in(&out) {
         let authority = Authority::provide(&out, &shared)?;
-        configs.iter().try_for_each(|config| authority.certify(config))?;
+        // A file elsewhere is the operator's, and may be only on its machine.
+        let is_ours = |it: &&Config| {
+            args.tls || it.tls.as_ref().is_some_and(|it| it.certificate_file.starts_with(&shared))
+        };
+        configs.iter().filter(is_ours).try_for_each(|config| authority.certify(config))?;
     }
     for config in configs.iter().filter(|it| revised.contains(&&*it.name)) {
         bundles::check(&shared, config)?;
@@ -154,11 +168,16 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             file.display()
         );
     }
+    let bundle_of = |name: &str| out.join("machines").join(name);
+    for config in &configs {
+        bundles::check_secret(&bundle_of(&config.name), &shared, config)?;
+    }
     let founding = founding(&out.join(FOUNDING_FILE))?;
     if is_new {
         let found = async {
             let etcd = config.registry.connect_to_etcd(None)?;
             check_metrics(&etcd, config).await?;
+            config.registry.check_for_founding().await?;
             let level = config.data_path().max_level;
             let mut changes = Vec::from_iter(args.never_restored.then_some(NEVER_RESTORED));
             changes.extend(enrolments(&configs, level));
@@ -173,14 +192,20 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     for (file, text) in files {
         secrets::write_private(&file, text)?;
     }
+    let mut changed = Changes::default();
     for (machine, config) in machines.iter().zip(&configs) {
-        bundles::write(&out.join("machines").join(&machine.name), &file_of(machine), config)?;
+        let name = &*machine.name;
+        let files = bundles::write(&bundle_of(name), &file_of(machine), config)?;
+        if !is_new && !added.contains(&name) && (revised.contains(&name) || !files.is_empty()) {
+            changed.nodes.push(name);
+            changed.files.extend(files.iter().map(|it| it.replace(&format!("{name}."), "NAME.")));
+        }
     }
-    let manifest = Manifest::new(&founding.key, config, nodes)?.keeping_region_in(&out, config);
+    let manifest = Manifest::new(&founding.key, config, nodes)?.replacing_that_in(&out, config);
     manifest.save(&out)?;
 
-    warnings::of(&machines, &configs).for_each(|warning| eprintln!("Warning: {warning}.\n"));
-    say_what_is_next(&out, is_new, &added, &revised);
+    warnings::of(&args, &machines, &configs).for_each(|warning| eprintln!("Warning: {warning}.\n"));
+    say_what_is_next(&out, is_new, &added, &changed);
     if is_new {
         println!("\nGive clients the region {0}, as in AWS_DEFAULT_REGION={0}.", manifest.region);
     }
@@ -202,20 +227,6 @@ fn enrolments(configs: &[Config], level: Level) -> Vec<Change> {
     Change::founding(configs.iter().map(node).collect(), first_nodes, level)
 }
 
-/// Refuses a new zone whose name has taken in a comment, a separator, quotes or something unseen.
-fn check_stray_marks(new: &Config, others: &[Config]) -> Result<()> {
-    let Config { name, zone, .. } = new;
-    // What cannot be seen is escaped, and so are plain quotes.
-    let is_plain = zone.escape_debug().eq(zone.chars())
-        && !zone.contains(|it| matches!(it, '#' | ',' | ';' | '`' | '\u{2018}'..='\u{201f}'));
-    ensure!(
-        is_plain || others.iter().any(|it| it.zone == *zone),
-        "{name} would be in a zone of its own, {zone:?}; write zones with no quotes, commas, \
-         semicolons, backslashes or invisible characters, and put a blank before a comment's #"
-    );
-    Ok(())
-}
-
 /// Refuses a `new` node that lacks an option which the others were set up with, or got later.
 fn check_likeness(new: &Config, others: &[Config]) -> Result<()> {
     let check = |what: &str, is_alike: &dyn Fn(&Config) -> bool| {
@@ -226,26 +237,35 @@ fn check_likeness(new: &Config, others: &[Config]) -> Result<()> {
         );
         Ok(())
     };
-    check("--tls", &|it| it.tls.is_some() == new.tls.is_some())?;
+    check("--tls or --no-tls", &|it| it.tls.is_some() == new.tls.is_some())?;
     check("--set s3.region", &|it| it.s3.region == new.s3.region)?;
     check("--set s3.domain", &|it| it.s3.domain == new.s3.domain)?;
     check("--set registry.prefix", &|it| it.registry.prefix == new.registry.prefix)
 }
 
-fn say_what_is_next(out: &Path, is_new: bool, added: &[&str], revised: &[&str]) {
+/// The nodes whose folders in `machines` now differ from what was there, and the files that do.
+#[derive(Default)]
+struct Changes<'a> {
+    nodes: Vec<&'a str>,
+    files: BTreeSet<String>,
+}
+
+fn say_what_is_next(out: &Path, is_new: bool, added: &[&str], changed: &Changes) {
     let out = out.display();
     let copy =
         format!("copy {out}/machines/NAME to its machine, with `cp -a`, `scp -rp` or `rsync -a`");
     match is_new {
         true => println!("The cluster is founded. The first access key is in {out}/cluster.json."),
         false => println!(
-            "The cluster exists. Only --set changes the nodes that it has; other options are for new ones."
+            "The cluster exists. Only --set and --memory-snapshots change the nodes that it has; \
+             other options are for new ones."
         ),
     }
-    if !revised.is_empty() {
+    if !changed.nodes.is_empty() {
+        let files = String::from_iter(changed.files.iter().map(|it| format!("\n  {it}")));
         println!(
-            "\nSettings have changed for {}. For each, one at a time,\n{copy}, and restart it.",
-            revised.join(", ")
+            "\nSettings have changed for {}:{files}\nFor each, one at a time,\n{copy}, and restart it.",
+            changed.nodes.join(", ")
         );
     } else if !is_new {
         println!("\nNo setting of those nodes has changed.");
@@ -287,7 +307,7 @@ fn founding(path: &Path) -> Result<Founding> {
     secrets::read_private_json(path)
 }
 
-fn draft(args: &SetupArgs, machine: &Machine, machines: usize) -> Draft {
+fn draft(args: &SetupArgs, site: &Site, machine: &Machine, machines: usize) -> Draft {
     let own = |path: &String| path.replace("{name}", &machine.name);
     let mut draft = Draft::default();
     draft.set("name", &*machine.name);
@@ -303,7 +323,7 @@ fn draft(args: &SetupArgs, machine: &Machine, machines: usize) -> Draft {
         draft.set("storage.flash_cache_dir", own(folder));
     }
     draft.listen(machine.ip, machine.port);
-    if args.tls {
+    if site.certifies() {
         draft.secure(&format!("{}.tls", machine.name), authority::CERTIFICATE_FILE);
     }
     draft.set("registry.etcd", args.etcd.clone());
@@ -311,92 +331,8 @@ fn draft(args: &SetupArgs, machine: &Machine, machines: usize) -> Draft {
         draft.set("registry.etcd_metrics", args.etcd_metrics.clone());
     }
     draft.set("cluster.first_nodes", machines as i64);
+    if let Some(answer) = site.memory_snapshots() {
+        draft.set("cluster.memory_snapshots", answer);
+    }
     draft
-}
-
-fn parse_hosts(text: &str, default_port: u16) -> Result<Vec<Machine>> {
-    let mut machines = Vec::new();
-    let (mut names, mut ports) = (BTreeSet::new(), BTreeSet::new());
-    for (number, line) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
-        let words: Vec<_> =
-            line.split_whitespace().take_while(|word| !word.starts_with('#')).collect();
-        let (host, zone, name) = match words[..] {
-            [] => continue,
-            [host] => (host, "", None),
-            [host, zone] => (host, zone, None),
-            [host, zone, name] => (host, zone, Some(name)),
-            _ => bail!("line {number} is not HOST[:PORT] [ZONE [NAME]]"),
-        };
-        ensure!(
-            !is_odd_address(host),
-            "line {number}: write {host} as four decimal numbers up to 255, with no leading zeros"
-        );
-        let addresses = host.to_socket_addrs().or_else(|_| (host, default_port).to_socket_addrs());
-        let address = addresses
-            .ok()
-            .and_then(Iterator::min)
-            .with_context(|| format!("line {number}: {host} has no address"))?;
-        let (ip, port) = (address.ip().to_canonical(), address.port());
-        let name = name.map_or_else(|| format!("n{}", machines.len() + 1), str::to_owned);
-        ensure!(names.insert(name.clone()), "line {number}: another node is called {name}");
-        let last =
-            port.checked_add(2).with_context(|| format!("line {number}: the port is too high"))?;
-        ensure!(
-            (port..=last).all(|port| ports.insert((ip, port))),
-            "line {number}: another node uses one of the ports {port} to {last}"
-        );
-        machines.push(Machine { ip, port, zone: zone.into(), name });
-    }
-    ensure!(machines.len() >= REPLICAS, "a cluster needs at least {REPLICAS} nodes");
-    // Many systems resolve their own name to a loopback address.
-    let (local, remote): (Vec<_>, Vec<_>) =
-        machines.iter().partition(|machine| machine.ip.is_loopback());
-    if let ([Machine { name, ip, .. }, ..], [_, ..]) = (&local[..], &remote[..]) {
-        bail!("other machines cannot reach {name} at {ip}; give its address instead of its name");
-    }
-    Ok(machines)
-}
-
-/// The system's resolver would read `10.0.0.011` as octal, and `10.1` as `10.0.0.1`.
-fn is_odd_address(host: &str) -> bool {
-    let host = host.rsplit_once(':').map_or(host, |(host, _port)| host);
-    let is_number = |it: &str| it.parse::<u64>().is_ok() || it.to_lowercase().starts_with("0x");
-    host.split('.').all(is_number) && host.parse::<IpAddr>().is_err()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_host_may_have_a_port_a_zone_and_a_name() {
-        let hosts =
-            "# machines\n10.0.0.1\n\n10.0.0.1:9100 rack-2 # shared\nfd00::1 rack-3 cellar\n";
-        let machine = |ip: &str, port, zone: &str, name: &str| Machine {
-            ip: ip.parse().unwrap(),
-            port,
-            zone: zone.into(),
-            name: name.into(),
-        };
-        let expected = [
-            machine("10.0.0.1", 9000, "", "n1"),
-            machine("10.0.0.1", 9100, "rack-2", "n2"),
-            machine("fd00::1", 9000, "rack-3", "cellar"),
-        ];
-        assert_eq!(parse_hosts(hosts, 9000).unwrap(), expected);
-    }
-
-    #[test]
-    fn a_list_that_could_not_form_a_cluster_is_refused() {
-        let complaint = |hosts| parse_hosts(hosts, 9000).unwrap_err().to_string();
-        assert!(complaint("10.0.0.1\n10.0.0.1:9002").starts_with("line 2: another node uses"));
-        assert!(complaint("10.0.0.1\n10.0.0.2 z n1").starts_with("line 2: another node is called"));
-        assert!(complaint("10.0.0.1\n::ffff:10.0.0.1").starts_with("line 2: another node uses"));
-        assert!(complaint("10.0.0.1\n10.0.0.2\n::ffff:127.0.0.1").contains("cannot reach n3"));
-        assert!(complaint("10.0.0.1\n10.0.0.2").contains("at least 3"));
-        for host in ["10.0.0.011", "10.0.0.011:9000", "10.1", "0xa.0.0.1"] {
-            assert!(complaint(host).contains("no leading zeros"), "{host}");
-        }
-        assert!(complaint("10.0.0.1\n10.0.0.2\nlocalhost").contains("cannot reach n3"));
-    }
 }

@@ -8,6 +8,7 @@ mod console;
 pub mod disputes;
 pub mod hosts;
 mod maintenance;
+mod memory_snapshots;
 mod objects;
 pub mod parting;
 mod plots;

@@ -29,6 +29,16 @@ impl FromStr for Setting {
 }
 
 impl Setting {
+    /// The same as `NAME=VALUE`.
+    pub fn new(name: &str, value: impl Into<Value>) -> Self {
+        Self { name: name.into(), value: value.into() }
+    }
+
+    /// With its table, as in `storage.cache_size`.
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
     /// With `node` in place of each `{name}` in its value.
     pub fn for_node(&self, node: &str) -> Self {
         fn own(value: &Value, node: &str) -> Value {

@@ -25,7 +25,7 @@ pub async fn check(args: &CheckConfigArgs) -> Result<()> {
     if config.registry.embedded.is_none() {
         config.registry.connect_to_etcd(None)?;
     }
-    config.certificate_warnings().for_each(|warning| eprintln!("Warning: {warning}."));
+    config.warnings().for_each(|warning| eprintln!("Warning: {warning}."));
     let given = Value::Table(std::fs::read_to_string(&args.file)?.parse::<Table>()?);
     let mut text = "# This file is valid. On this machine, a node would use:".to_owned();
     for (name, value) in settings(&config) {
@@ -90,7 +90,7 @@ fn settings(config: &Config) -> Vec<(String, Option<Value>)> {
         ("cluster.scrub_rate", cluster.scrub_rate.and_then(|it| size(it.0))),
         ("cluster.upload_lifetime", time(data_path.upload_lifetime)),
         ("cluster.lifecycle_day", time(data_path.lifecycle_day.0)),
-        ("cluster.memory_snapshots", plain(data_path.memory_snapshots)),
+        ("cluster.memory_snapshots", plain(cluster.memory_snapshots)),
         ("cluster.lone_reads", plain(data_path.lone_reads)),
         ("cluster.get_latency_limit", time(data_path.latency_limits.get)),
         ("cluster.put_latency_limit", time(data_path.latency_limits.put)),

@@ -4,6 +4,7 @@ mod certificate;
 mod draft;
 mod effective;
 mod registry;
+mod text;
 mod tls;
 
 use std::collections::BTreeSet;
@@ -22,10 +23,11 @@ use cairn_store::{Geometry, LatencyLimits};
 use cairn_units::{some_capacity, some_duration};
 use serde::Deserialize;
 
-pub use self::certificate::{Flaw, validity};
+pub use self::certificate::{Flaw, Names, validity};
 pub use self::draft::{Draft, Setting, revise};
 pub use self::effective::{CheckConfigArgs, check};
 pub use self::registry::RegistrySettings;
+pub use self::text::read_text;
 pub use self::tls::TlsSettings;
 use crate::{secrets, system};
 
@@ -44,7 +46,7 @@ const STOP_NOTICE: Duration = Duration::from_secs(5);
 pub struct Config {
     pub name: String,
     /// Keeps an object's copies in different racks or sites, so that losing one costs one copy.
-    /// Empty by default, as only the operator knows the layout. Set it if there are three or more.
+    /// Empty by default, as only the operator knows the layout. `setup` demands it off loopback.
     /// `journal/placement.md` measures the balance with zones; the gain in durability was not
     /// measured.
     #[serde(default)]
@@ -59,8 +61,8 @@ pub struct Config {
     pub access_log_dir: Option<PathBuf>,
     access_log_hours: Option<NonZeroUsize>,
     pub listen: Listen,
-    /// Encrypts the S3 and admin ports. Off by default, as it needs a certificate. Turn it on
-    /// unless their network is trusted. The gain is secrecy, and was not measured. Its cost for
+    /// Encrypts the S3 and admin ports. Off by default, as it needs a certificate. `setup` turns
+    /// it on except on loopback. The gain is secrecy, and was not measured. Its cost for
     /// small objects was lost in the noise (1,959 to 2,207 operations a core-second with it, 1,794
     /// to 2,146 without), and that for large ones was not measured: `journal/who-may-do-what.md`.
     pub tls: Option<TlsSettings>,
@@ -145,7 +147,7 @@ pub struct Cluster {
     /// Off by default: see [`Upkeep::scrub_bytes_per_second`].
     #[serde(deserialize_with = "some_capacity")]
     pub scrub_rate: Option<ByteSize>,
-    /// `false` is off by default: see [`cairn_cluster::Config::memory_snapshots`].
+    /// Only an operator knows: see [`cairn_cluster::Config::memory_snapshots`].
     pub memory_snapshots: Option<bool>,
     /// `false` is off by default: see [`cairn_cluster::Config::lone_reads`].
     pub lone_reads: Option<bool>,
@@ -160,8 +162,7 @@ pub struct Cluster {
 impl Config {
     pub fn load(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        let text = std::fs::read_to_string(&path)
-            .with_context(|| format!("cannot read {}", path.display()))?;
+        let text = read_text(&path)?;
         let folder = path.parent().context("a file has a folder")?;
         Self::parse(&text, folder).with_context(|| format!("{} is wrong", path.display()))
     }
@@ -179,7 +180,9 @@ impl Config {
         let files = files.into_iter().chain(&mut config.storage.flash_cache_dir);
         let tls = config.tls.iter_mut().flat_map(TlsSettings::paths_mut);
         let files = files.chain(&mut config.access_log_dir);
-        for path in files.chain(tls).chain(&mut config.disks).chain(config.registry.paths_mut()) {
+        let files = files.chain(tls).chain(config.registry.paths_mut()).map(|it| (it, false));
+        for (path, is_disk) in files.chain(config.disks.iter_mut().map(|it| (it, true))) {
+            text::check_path(path, folder, is_disk)?;
             *path = folder.join(&path).components().collect();
         }
         config.validate()?;
@@ -288,7 +291,9 @@ impl Config {
         config.lead_bytes =
             self.disks.len().max(1) as u64 * cairn_cluster::Config::LEAD_BYTES_PER_DISK;
         config.latency_limits = self.cluster.latency_limits();
-        set(&mut config.memory_snapshots, self.cluster.memory_snapshots);
+        if let Some(are_possible) = self.cluster.memory_snapshots {
+            config.answer_memory_snapshots(are_possible);
+        }
         set(&mut config.lone_reads, self.cluster.lone_reads);
         set(&mut config.upload_lifetime, self.cluster.upload_lifetime);
         set(&mut config.max_level, self.cluster.max_level);

@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use cairn_map::registry::{Etcd, EtcdConfig, EtcdTls, Registry};
+use cairn_map::registry::{Etcd, EtcdConfig, EtcdTls, Neighbours, Registry};
 use cairn_net::Client;
 use serde::Deserialize;
 
+use super::certificate::check_version;
+use super::text::has_stray_blank;
 use crate::{RemoteRegistry, secrets};
 
 /// Enough for a watcher that was paused to resume, and a few megabytes at a thousand nodes.
@@ -91,6 +93,25 @@ impl RegistrySettings {
         Etcd::new(&config).map_err(|why| anyhow!("`registry.etcd`{or_metrics}: {why}"))
     }
 
+    /// Fails if a cluster that is founded with these settings would harm others, or be hard to find.
+    pub async fn check_for_founding(&self) -> Result<()> {
+        let prefix = &self.prefix;
+        ensure!(!has_stray_blank(prefix), "`registry.prefix` is {prefix:?}; remove the blank");
+        if self.embedded.is_some() || !self.compact_history {
+            return Ok(());
+        }
+        let sign = match self.connect_to_etcd(None)?.neighbours().await? {
+            Neighbours::None => return Ok(()),
+            Neighbours::Key(key) => format!("has another program's keys, such as {key:?}"),
+            Neighbours::Hidden => format!("does not let Cairn see if it has keys outside {prefix}"),
+        };
+        bail!(
+            "this etcd {sign}, and Cairn would cut the history of all keys down to a minute. Give Cairn \
+             an etcd of its own; or start etcd with `--auto-compaction-retention=5m` unless something \
+             compacts it already, and add `--set registry.compact_history=false`"
+        )
+    }
+
     fn tls(&self) -> Result<Option<EtcdTls>> {
         let identity = match (&self.certificate_file, &self.key_file) {
             (None, None) => None,
@@ -100,6 +121,9 @@ impl RegistrySettings {
             )),
             _ => bail!("set both `registry.certificate_file` and `registry.key_file`, or neither"),
         };
+        if let Some((certificate, _)) = &identity {
+            check_version(certificate).context("`registry.certificate_file`")?;
+        }
         let Some(authority) = &self.authority_file else {
             ensure!(identity.is_none(), "a client certificate needs `registry.authority_file` too");
             return Ok(None);

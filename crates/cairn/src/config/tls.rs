@@ -9,6 +9,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::sign::CertifiedKey;
 
+use super::certificate::check_version;
 use crate::secrets;
 
 /// What the S3 and admin ports show to their clients.
@@ -37,6 +38,7 @@ impl TlsSettings {
         let text = std::fs::read(&self.certificate_file).context("`tls.certificate_file`")?;
         // Where files were joined, one may lack its last newline, or begin with a byte order mark.
         let text = String::from_utf8_lossy(&text).replace("-----BEGIN", "\n-----BEGIN");
+        check_version(text.as_bytes()).context("`tls.certificate_file`")?;
         let chain = CertificateDer::pem_slice_iter(text.as_bytes())
             .collect::<Result<_, _>>()
             .context("`tls.certificate_file`")?;

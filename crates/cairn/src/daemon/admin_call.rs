@@ -58,6 +58,8 @@ pub enum AdminCall {
     ExerciseDisks,
     /// Answered with the unlisted hosts that the node has served. It must know the fourth feature level.
     SeenHosts,
+    /// Answered with `cluster.memory_snapshots`, if that is set. The node must know the fourth level.
+    MemorySnapshots,
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -82,7 +84,7 @@ impl AdminCall {
             Self::AdminUrl | Self::CurrentVersion(..) => 3,
             Self::IsFinishing => 1,
             Self::SeenHosts => 3,
-            Self::Identify | Self::IsStopping => 3,
+            Self::Identify | Self::IsStopping | Self::MemorySnapshots => 3,
             Self::ExerciseDisks => TRIAL_TIMEOUT.as_secs() + 2,
             Self::OpenMissingDisks | Self::Disputed(..) => 30,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
@@ -141,6 +143,7 @@ impl Daemon {
             }
             AdminCall::SeenHosts => return Ok(to_value(self.hosts.seen())?),
             AdminCall::Identify => return Ok(to_value(self.instance)?),
+            AdminCall::MemorySnapshots => return Ok(self.config.cluster.memory_snapshots.into()),
             AdminCall::AdminUrl => {
                 let listen = &self.config.listen;
                 return Ok(self.config.url(listen.reachable(listen.admin)).into());

@@ -141,16 +141,18 @@ impl DevFolder {
         draft.set("storage.faults", args.faults);
         draft.set("storage.profile", &*args.disk_profile);
         draft.set("cluster.first_nodes", i64::from(memory.nodes));
+        draft.set("cluster.memory_snapshots", false);
         draft.set("cluster.rebuild_after", REBUILD_AFTER);
         draft.set("cluster.stop_notice", "0s");
         draft
     }
 
-    pub async fn found_once(&mut self, registry: &dyn Registry, level: Level) -> Result<()> {
+    pub async fn found_once(&mut self, registry: &dyn Registry, config: &Config) -> Result<()> {
         if !self.memory.founded {
+            config.registry.check_for_founding().await.context("cannot found the cluster")?;
             self.memory
                 .founding
-                .carry_out(registry, &[], level)
+                .carry_out(registry, &[], config.data_path().max_level)
                 .await
                 .context("cannot found the cluster")?;
             self.memory.founded = true;

@@ -118,7 +118,7 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
     };
     let client = Client::new(credentials, None, Timing::default());
     let registry = config.registry.connect(&client, None)?;
-    folder.found_once(&*registry, config.data_path().max_level).await?;
+    folder.found_once(&*registry, &config).await?;
     if args.never_restored {
         founding::say_never_restored(&*registry).await.context("cannot apply --never-restored")?;
     }

@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
-use ureq::http::Response;
+use ureq::http::{Response, StatusCode};
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 use ureq::{Agent, Body, SendBody};
 
@@ -36,6 +36,7 @@ const LONGEST_ANSWER_BYTES: u64 = 256 << 20;
 pub struct AdminClient {
     url: String,
     authorization: String,
+    earlier_tokens: Vec<String>,
     authority_file: Option<PathBuf>,
 }
 
@@ -44,12 +45,36 @@ impl AdminClient {
     /// are trusted, or without one the system's.
     pub fn new(url: &str, token: &str, authority_file: Option<&Path>) -> Self {
         let authority_file = authority_file.map(Into::into);
-        Self { url: url.into(), authorization: format!("Bearer {token}"), authority_file }
+        let authorization = format!("Bearer {token}");
+        Self { url: url.into(), authorization, earlier_tokens: Vec::new(), authority_file }
     }
 
     /// For one of the nodes in `manifest`.
     pub fn of(manifest: &Manifest, node: &ManifestNode) -> Self {
-        Self::new(&node.admin, &manifest.admin_token, manifest.authority_file.as_deref())
+        Self {
+            earlier_tokens: manifest.earlier_admin_tokens.clone(),
+            ..Self::new(&node.admin, &manifest.admin_token, manifest.authority_file.as_deref())
+        }
+    }
+
+    /// The status, and a client with the token that the node took, which may be an earlier one.
+    pub(super) fn sign_in(&self) -> Result<(Self, Status)> {
+        let (mut client, mut earlier) = (self.clone(), self.earlier_tokens.iter());
+        let status = loop {
+            match (client.status(), earlier.next()) {
+                (Err(error), Some(token)) if error.is::<WrongToken>() => {
+                    client = Self::new(&self.url, token, self.authority_file.as_deref());
+                }
+                (status, _) => break status?,
+            }
+        };
+        if client.authorization != self.authorization {
+            eprintln!(
+                "Warning: {} still takes an earlier admin token; copy its folder and restart it.",
+                self.url
+            );
+        }
+        Ok((client, status))
     }
 
     /// The text at a path that needs no token, or why it was refused.
@@ -138,6 +163,9 @@ impl AdminClient {
             response.map_err(|error| anyhow!("{} does not answer ({error})", self.url))?;
         let text =
             response.body_mut().with_config().limit(LONGEST_ANSWER_BYTES).read_to_string()?;
+        if response.status() == StatusCode::UNAUTHORIZED {
+            return Err(WrongToken(text.trim_end().into()).into());
+        }
         if !response.status().is_success() {
             bail!("{}", text.trim_end());
         }
@@ -163,6 +191,18 @@ impl AdminClient {
             .new_agent())
     }
 }
+
+/// A node's words on refusing the token.
+#[derive(Debug)]
+struct WrongToken(String);
+
+impl std::fmt::Display for WrongToken {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for WrongToken {}
 
 /// The calls of `put-back`, which are many and so share a connection.
 pub(super) struct PutBackSession {

@@ -5,7 +5,7 @@ mod disputes;
 mod put_back;
 mod safe_to_stop;
 mod settings;
-mod tables;
+pub(crate) mod tables;
 mod verify;
 mod wait;
 
@@ -203,8 +203,8 @@ impl AdminArgs {
             !without.contains(&node.name) && status.nodes.iter().all(|it| it.name != node.name)
         });
         let clients = unknown.map(|node| AdminClient::of(&manifest, node));
-        let epochs =
-            clients.filter_map(|client| Some((client.status().ok()?.ratified_epoch, client)));
+        let answers = clients.filter_map(|client| client.sign_in().ok());
+        let epochs = answers.map(|(client, status)| (status.ratified_epoch, client));
         let latest = epochs.filter(|it| it.0 > status.ratified_epoch).max_by_key(|it| it.0);
         Ok(latest.map(|(_, client)| client))
     }
@@ -270,8 +270,8 @@ fn connect(args: &AdminArgs) -> Result<(AdminClient, Status)> {
 fn first_to_answer(clients: &[AdminClient]) -> Result<(AdminClient, Status)> {
     let mut failures = Vec::new();
     for client in clients {
-        match client.status() {
-            Ok(status) => return Ok((client.clone(), status)),
+        match client.sign_in() {
+            Ok(found) => return Ok(found),
             Err(error) => failures.push(format!("{error:#}")),
         }
     }

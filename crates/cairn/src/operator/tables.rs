@@ -230,7 +230,8 @@ pub fn done(done: &Done) -> String {
     }
 }
 
-fn table(heads: &[&str], mut rows: Vec<Vec<String>>) -> String {
+/// With each column as wide as its widest cell.
+pub fn table(heads: &[&str], mut rows: Vec<Vec<String>>) -> String {
     rows.insert(0, heads.iter().map(|head| head.to_string()).collect());
     let width = |column| {
         rows.iter()

@@ -4,12 +4,15 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use cairn_net::Secret;
 
 use crate::config::Config;
 use crate::{secrets, system};
 
-/// Copies to `bundle` the node's `file`, and whatever it names in that file's folder.
-pub fn write(bundle: &Path, file: &Path, config: &Config) -> Result<()> {
+/// Copies to `bundle` the node's `file`, and whatever it names in that file's folder. Gives the names
+/// of the files that were there with other contents.
+pub fn write(bundle: &Path, file: &Path, config: &Config) -> Result<Vec<String>> {
+    let mut changed = Vec::new();
     let shared = file.parent().context("a file has a folder")?;
     for source in config.files().chain([file]).filter(|it| it.exists()) {
         // One that lies elsewhere is the operator's to copy.
@@ -18,8 +21,34 @@ pub fn write(bundle: &Path, file: &Path, config: &Config) -> Result<()> {
         system::make_private_folder(copy.parent().context("a file has a folder")?)?;
         let bytes =
             fs::read(source).with_context(|| format!("cannot read {}", source.display()))?;
+        if fs::read(&copy).is_ok_and(|before| before != bytes) {
+            changed.push(name.display().to_string());
+        }
         secrets::write_private(&copy, bytes)?;
     }
+    Ok(changed)
+}
+
+/// Fails if a node that restarts with the cluster's secrets as they are now could not talk to one that
+/// still has those in `bundle`.
+pub fn check_secret(bundle: &Path, shared: &Path, config: &Config) -> Result<()> {
+    let file = &config.secret_file;
+    let before = name_in(shared, file).and_then(|it| secrets::read_secrets(&bundle.join(it)).ok());
+    let Some(before) = before else { return Ok(()) };
+    let now =
+        secrets::read_secrets(file).with_context(|| format!("{} is wrong", file.display()))?;
+    let accepts =
+        |all: &[Secret], of: &[Secret]| all.iter().any(|it| it.to_hex() == of[0].to_hex());
+    ensure!(
+        accepts(&now, &before) && accepts(&before, &now),
+        "nothing was done, as a node that restarts with {} would be cut off from the others. Put the \
+         old secret back, from {}. Then make three passes, and after each run this and restart every \
+         node: add the new secret as a second line; swap the lines; remove the old one. If the nodes \
+         have the new one already, or all will stop at once, delete {} instead",
+        file.display(),
+        bundle.display(),
+        bundle.parent().unwrap_or(bundle).display()
+    );
     Ok(())
 }
 

@@ -4,13 +4,21 @@ use std::collections::BTreeSet;
 
 use cairn_map::REPLICAS;
 
-use super::Machine;
+use super::{Machine, SetupArgs, defaults};
 use crate::config::Config;
 
 /// For a cluster of these nodes.
-pub fn of(machines: &[Machine], nodes: &[Config]) -> impl Iterator<Item = String> {
-    let of_all = [plain_etcd(nodes), unused_zone(machines, nodes).or_else(|| zones(nodes))];
-    of_all.into_iter().flatten().chain(nodes.iter().flat_map(Config::certificate_warnings))
+pub fn of(
+    args: &SetupArgs,
+    machines: &[Machine],
+    nodes: &[Config],
+) -> impl Iterator<Item = String> {
+    let of_all = [
+        plain_ports(nodes).filter(|_| !args.no_tls),
+        plain_etcd(nodes).filter(|_| !args.plain_etcd),
+        unused_zone(machines, nodes).or_else(|| zones(nodes)),
+    ];
+    of_all.into_iter().flatten().chain(nodes.iter().flat_map(Config::warnings))
 }
 
 fn unused_zone(machines: &[Machine], nodes: &[Config]) -> Option<String> {
@@ -22,11 +30,19 @@ fn unused_zone(machines: &[Machine], nodes: &[Config]) -> Option<String> {
     ))
 }
 
+fn plain_ports(nodes: &[Config]) -> Option<String> {
+    let Config { name, .. } = nodes.iter().find(|it| defaults::has_plain_ports(it))?;
+    Some(format!(
+        "{name} has no `[tls]`, so objects and the admin token cross the network in the clear"
+    ))
+}
+
 fn plain_etcd(nodes: &[Config]) -> Option<String> {
     let secured = nodes.iter().filter(|node| node.tls.is_some());
-    let url = secured.flat_map(|node| &node.registry.etcd).find(|it| !it.starts_with("https:"))?;
+    let behind_tls = secured.flat_map(|it| &it.registry.etcd).find(|it| !it.starts_with("https:"));
+    let url = nodes.iter().find_map(defaults::plain_etcd).or(behind_tls)?;
     Some(format!(
-        "clients use TLS, but etcd at {url} does not. It holds the secret of every access key, so \
+        "etcd at {url} does not use TLS. It holds the secret of every access key, so \
          whoever can reach it or watch its traffic can do anything. Give etcd certificates, and name \
          them in `registry.authority_file`, `registry.certificate_file` and `registry.key_file`"
     ))

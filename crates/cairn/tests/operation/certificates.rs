@@ -6,6 +6,10 @@ use std::path::Path;
 use cairn::{AdminClient, READY_PATH};
 use rcgen::CertifiedIssuer;
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+use tokio_rustls::rustls::client::verify_server_name;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::{self, server::ParsedCertificate};
 
 use crate::harness::{Cluster, EtcdCluster, Signal, cairn, eventually, succeeded};
 
@@ -163,6 +167,88 @@ fn a_running_node_keeps_a_whole_chain_rather_than_a_broken_one() {
         wait_for_warning(&cluster, flaw);
         cluster.wait_until_ready(1);
     }
+}
+
+/// Fails unless the certificate in `file` is for each of `names`.
+fn check_names(file: &Path, names: &[&str]) -> Result<(), rustls::Error> {
+    let certificate = CertificateDer::from_pem_file(file).unwrap();
+    let parsed = ParsedCertificate::try_from(&certificate).unwrap();
+    names.iter().try_for_each(|&name| verify_server_name(&parsed, &name.try_into().unwrap()))
+}
+
+#[test]
+fn the_clusters_authority_certifies_the_domain_even_if_that_is_set_later() {
+    let names = ["127.0.0.12", "s3.example", "photos.s3.example"];
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up_with(&etcd, 3, &["--tls"]);
+    let file = cluster.folder().join("machines/n2/n2.tls.pem");
+    check_names(&file, &names).unwrap_err();
+    let said = cluster.run_setup(&etcd, &["--set", "s3.domain=s3.example"]);
+    assert!(said.contains("NAME.tls.pem"), "{said}");
+    check_names(&file, &names).unwrap();
+    assert!(cluster.run_setup(&etcd, &[]).contains("No setting"));
+}
+
+#[test]
+fn a_running_node_keeps_its_certificate_if_some_clients_would_refuse_the_new_one() {
+    let cluster = Cluster::dev(&["--tls", "--set", "s3.domain=s3.example"]);
+    let file = cluster.folder().join("n2/tls.pem");
+    check_names(&file, &["photos.s3.example"]).unwrap();
+    let key = || rcgen::KeyPair::generate().unwrap();
+    let authority = |name: &str, year| {
+        let mut params = rcgen::CertificateParams::default();
+        params.distinguished_name.push(rcgen::DnType::CommonName, name);
+        params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        params.not_after = rcgen::date_time_ymd(year, 1, 1);
+        CertifiedIssuer::self_signed(params, key()).unwrap()
+    };
+    let (root, trusted) =
+        (authority("root", 4000), cluster.manifest.authority_file.as_ref().unwrap());
+    fs::write(trusted, fs::read_to_string(trusted).unwrap() + &root.pem()).unwrap();
+    let renew = |spoil: fn(&mut rcgen::CertificateParams), rest: &str| {
+        let names = ["127.0.0.12", "s3.example", "*.s3.example"].map(String::from);
+        let (mut params, key) = (rcgen::CertificateParams::new(names).unwrap(), key());
+        params.not_after = rcgen::date_time_ymd(3000, 1, 1);
+        params.key_usages = vec![rcgen::KeyUsagePurpose::DigitalSignature];
+        spoil(&mut params);
+        fs::write(&file, params.signed_by(&key, &root).unwrap().pem() + rest).unwrap();
+        fs::write(file.with_extension("key"), key.serialize_pem()).unwrap();
+    };
+    let expiry_s = || cluster.metric(1, "cairn_certificate_expiry_timestamp_seconds");
+    let expect_refused = |spoil, flaw: &str| {
+        renew(spoil, "");
+        wait_for_warning(&cluster, flaw);
+        assert!(expiry_s() > YEAR_3000_S, "it was taken up, though it {flaw}");
+    };
+    expect_refused(|it| it.subject_alt_names.truncate(2), "is not for *.s3.example");
+    expect_refused(
+        |it| it.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained),
+        "CA:TRUE",
+    );
+    expect_refused(|it| it.key_usages = vec![rcgen::KeyUsagePurpose::CrlSign], "digitalSignature");
+    let add_a_critical_extension = |params: &mut rcgen::CertificateParams| {
+        let mut unknown = rcgen::CustomExtension::from_oid_content(&[2, 999, 1], vec![5, 0]);
+        unknown.set_criticality(true);
+        params.custom_extensions.push(unknown);
+    };
+    expect_refused(add_a_critical_extension, "UnsupportedCriticalExtension");
+
+    // No client needs the last of this chain.
+    renew(|_| (), &authority("cross-signed", 2001).pem());
+    eventually("the new expiry", || {
+        (expiry_s() == YEAR_3000_S).then_some(()).ok_or(expiry_s().to_string())
+    });
+}
+
+#[test]
+fn a_certificate_of_version_1_is_refused_as_such() {
+    let etcd = EtcdCluster::start();
+    let cluster = Cluster::set_up_with(&etcd, 3, &["--tls"]);
+    // It has no field for its version, and begins with its serial number.
+    let pem = "-----BEGIN CERTIFICATE-----\nMAUwAwIBAQ==\n-----END CERTIFICATE-----\n";
+    fs::write(cluster.folder().join("nodes/n1.tls.pem"), pem).unwrap();
+    let checked = cairn().arg("check-config").arg(cluster.config_path(0)).output().unwrap();
+    assert!(succeeded(checked).unwrap_err().contains("X.509 version 1"));
 }
 
 #[test]

@@ -51,16 +51,7 @@ fn no_request_fails_while_each_member_and_then_all_of_etcd_is_down() {
 #[test]
 fn a_failed_completion_does_not_undo_a_part_for_which_its_repeat_was_refused() {
     let mut etcd = EtcdCluster::start();
-    let mut cluster = Cluster::set_up(&etcd, 3);
-    for node in 0..3 {
-        let path = cluster.config_path(node);
-        let config = std::fs::read_to_string(&path).unwrap();
-        let config = config.replace("[cluster]", "[cluster]\nmemory_snapshots = false");
-        std::fs::write(path, config).unwrap();
-        cluster.spawn(node, &["--format"]);
-    }
-    (0..3).for_each(|node| cluster.wait_until_ready(node));
-    cluster.wait_until_whole();
+    let cluster = Cluster::on_etcd_with(&etcd, 3, &["--memory-snapshots", "false"]);
     create_bucket(&cluster, 0, "uploads");
     let (s3, old, new) = (cluster.s3(0, "uploads"), &b"old"[..], &b"new"[..]);
     let id = eventually("an upload", || s3.create_upload("k"));

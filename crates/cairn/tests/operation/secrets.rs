@@ -7,7 +7,9 @@ use std::path::Path;
 use cairn::{AdminClient, Done, READY_PATH, WHOLE_PATH};
 use cairn_net::{Client, Credentials, Lane, Message, Secret, Timing};
 
-use crate::harness::{Cluster, EtcdCluster, Load, Process, Signal, agent, body, cairn, eventually};
+use crate::harness::{
+    Cluster, EtcdCluster, Load, Process, Signal, agent, body, cairn, eventually, succeeded,
+};
 use crate::runbook::restart_in_turn;
 
 #[test]
@@ -50,6 +52,50 @@ fn a_node_that_restarts_with_a_new_admin_token_refuses_the_old_one() {
     };
     eventually("the new token to work", || status(&new));
     assert!(status(&old).unwrap_err().contains("token"));
+}
+
+#[test]
+fn the_runbook_takes_a_new_admin_token_to_every_node() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::on_etcd(&etcd, 3);
+    let old = cluster.manifest.admin_token.clone();
+    // The operator has second thoughts, before any node has the first.
+    for _ in 0..2 {
+        fs::write(cluster.folder().join("nodes/admin.token"), Secret::generate().to_hex()).unwrap();
+        let said = cluster.run_setup(&etcd, &[]);
+        assert!(said.contains("changed for n1, n2, n3:\n  admin.token\n"), "{said}");
+    }
+    let load = Load::start(&cluster, &[0, 1, 2]);
+    restart_in_turn(&mut cluster, &load, "pass");
+    load.finish(&cluster, 0);
+    for node in &cluster.manifest.nodes {
+        AdminClient::new(&node.admin, &old, None).status().unwrap_err();
+        AdminClient::new(&node.admin, &cluster.manifest.admin_token, None).status().unwrap();
+    }
+}
+
+#[test]
+fn setup_hands_out_a_new_secret_only_in_steps_that_keep_the_nodes_together() {
+    let etcd = EtcdCluster::start();
+    let cluster = Cluster::set_up(&etcd, 3);
+    let [file, copy] =
+        ["nodes", "machines/n3"].map(|it| cluster.folder().join(it).join("cluster.secret"));
+    let (old, new) = (fs::read_to_string(&file).unwrap(), Secret::generate().to_hex() + "\n");
+    let set_up_with = |secrets: &str| {
+        fs::write(&file, secrets).unwrap();
+        succeeded(cluster.setup_command(&etcd, &[]).output().unwrap())
+    };
+    for too_soon in [new.clone(), format!("{new}{old}")] {
+        assert!(set_up_with(&too_soon).unwrap_err().contains("three passes"));
+        assert_eq!(fs::read_to_string(&copy).unwrap(), old);
+    }
+    for step in [format!("{old}{new}"), format!("{new}{old}"), new] {
+        assert!(set_up_with(&step).unwrap().contains("n1, n2, n3:\n  cluster.secret\n"));
+        assert_eq!(fs::read_to_string(&copy).unwrap(), step);
+    }
+    set_up_with(&old).unwrap_err();
+    fs::remove_dir_all(cluster.folder().join("machines")).unwrap();
+    set_up_with(&old).unwrap();
 }
 
 #[tokio::test]

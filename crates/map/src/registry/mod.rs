@@ -19,5 +19,5 @@ pub use call::{Answer, Call, Service};
 #[cfg(feature = "io")]
 pub use embedded::Embedded;
 #[cfg(feature = "io")]
-pub use etcd::{Etcd, EtcdConfig, EtcdTls};
+pub use etcd::{Etcd, EtcdConfig, EtcdTls, Neighbours};
 pub use state::State;

@@ -52,6 +52,11 @@ impl Layout {
         Self { root: format!("{}/1/", prefix.trim_end_matches('/')) }
     }
 
+    /// Every key of the cluster.
+    pub fn all(&self) -> Range<String> {
+        self.root.clone()..format!("{}0", self.root.trim_end_matches('/'))
+    }
+
     /// Every key that starts with `folder` and a slash.
     fn under(&self, folder: &str) -> Range<String> {
         // `0` is the character after `/`.
