@@ -169,6 +169,8 @@ Only the first three entries were measured with the present rules for safety, or
 | [A cluster that is never restored](a-power-cut-needs-no-operator.md) | An operator can vouch beforehand, and the cluster then starts with most nodes. etcd's Raft index shows a restored snapshot. |
 | [One copy stays readable](one-copy-stays-readable.md) | A member with no mark answers alone, once the registry confirms it. Disks learn from their peers what is committed, and not from the floor. |
 | [Attacking reads from one copy](attacking-lone-reads.md) | Nodes in reach are heard, one node checks etcd for all, and a setting chooses errors. |
+| [Snapshots of memory forbid lone reads](snapshots-of-memory-forbid-lone-reads.md) | The setting has no default, and `setup` and `raise-level` demand it. |
+| [What `setup` demands](what-setup-demands.md) | Off loopback, certificates and zones. A risk takes a word, and a cluster that exists keeps what it has. |
 | [A survivor that crashes](a-survivor-that-crashes.md) | It cannot serve, as a restore looks the same. |
 | [An outage does not lean on etcd](an-outage-does-not-lean-on-etcd.md) | Requests share paced reads, and a late call has its member of etcd probed. |
 | [Seals in a large cluster](seals-in-a-large-cluster.md) | One change for each disk, recorded at times that all nodes share. |

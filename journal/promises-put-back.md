@@ -8,7 +8,7 @@ Each row was held against the code or an existing test, by reading. Only the lar
 | Promise | Verdict |
 |---|---|
 | One disk answers no read | Stays changed. The brief wants a put readable while one disk that flushed it survives. |
-| The third limit, with `lone_reads` | Stays. It follows from that, [with a proof](../docs/known-issues.md#one-replica-is-left-and-one-machine-was-restored-with-its-memory). |
+| The third limit, with `lone_reads` | Stays. It follows from that, [with a proof](../docs/known-issues.md#a-machine-was-restored-with-its-memory-though-that-was-ruled-out). |
 | No promise depends on a clock, but for one case after a restore | **Put back.** The old case is mended. The one that is left takes a disk with no timeline. Expiry and locks go by clocks, and are not in that table. |
 | Other wrong answers are bugs | **Put back**, also for those that cannot be fixed. |
 | A restore gives no old value | It stands by default. `--never-restored` is an operator's word that there will be no restore. |

@@ -200,7 +200,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [One wrong clock counts twice while a partition moves within its node](one-clock-counts-twice-in-a-move.md) | fixed |
 | [Clocks that leap ahead prolong a default retention by as much](a-few-clocks-ahead-prolong-a-retention.md) | **partly fixed** |
 | [`admin keys` leaves out a key that still works](admin-keys-shows-an-old-map.md) | fixed |
-| [Health probes hide the restore of a young snapshot of etcd](health-probes-hide-a-restore-of-etcd.md) | **partly fixed** |
+| [Health probes hide the restore of a young snapshot of etcd](health-probes-hide-a-restore-of-etcd.md) | **partly fixed**, and the rest cannot be |
+| [`setup` founds a cluster on misread addresses and columns](setup-misreads-its-list.md) | fixed |
+| [`safe-to-stop` says "safe" if it cannot place a member of etcd](safe-to-stop-cannot-place-a-member.md) | fixed |
 | [With `--never-restored`, a disk keeps its vote though its last put and that put's note are gone](a-kept-vote-outlasts-a-lost-note.md) | **partly fixed** |
 | [A disk that is taken back after it seemed blank revives a removed bucket](a-disk-that-is-taken-back-revives-a-bucket.md) | **partly fixed** |
 | [Empty keys and keys with a zero byte break listings and expiry](names-are-checked-in-some-places.md) | fixed |
@@ -386,6 +388,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A delete by id fails in a move within a node while a member is cut off](a-delete-by-id-fails-in-a-move-within-a-node.md) | **open** |
 | [A running node swaps a valid certificate for one with a broken chain](a-broken-chain-replaces-a-good-certificate.md) | **partly fixed** |
 | [A bucket that is named after the cluster's host stops requests by path](a-bucket-named-after-the-host-stops-requests.md) | fixed |
+| [A renewed certificate that some clients refuse is taken up](renewed-certificates-lock-some-clients-out.md) | fixed |
+| [A new admin token locks the runbook out, and a new secret splits the cluster](a-new-admin-token-locks-the-runbook-out.md) | fixed |
 | [A completion with too many chunks for one member is acknowledged](a-completion-has-too-many-chunks-for-one-member.md) | fixed |
 | [A lone survivor that crashes serves nothing, even with `--never-restored`](a-crashed-survivor-that-is-never-restored.md) | fixed |
 | [A new lifecycle rule waits for another bucket's whole pass](a-new-rule-waits-for-another-pass.md) | fixed |

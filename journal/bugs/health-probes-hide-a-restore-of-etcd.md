@@ -1,6 +1,6 @@
 # Health probes hide the restore of a young snapshot of etcd
 
-Kind: wrong answer. Status: partly fixed. Found by: the review of commit fa590a3d.
+Kind: wrong answer. Status: partly fixed, and the rest cannot be. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
@@ -49,3 +49,25 @@ Two more fields in the run's key, which an earlier release ignores and drops. Tw
 The restored etcd may have had more elections than the old one, as well as the probes. A young etcd has had few, and members that start one by one without `--pre-vote` hold several.
 `known_issue_probes_and_elections_together_hide_the_restore_of_a_young_snapshot` shows it.
 The tester also showed that an equal term passes while one member is down. That member could be the old leader, cut off from this client alone.
+
+## Why the rest cannot be fixed
+
+The review of commit 13063706 gave two runs. In one, all lose power at time *t*, and node A never returns. In the other, A and B take a put after *t*, all but A are restored to *t*, and probes and elections bring the new etcd's index and term to those of the first.
+A model that had not written this checked it, on etcd 3.4.23 with one member. It brought a restarted and a restored etcd to revision 21, index 58 and term 4. It then compared their status, members, keys, leases, alarms, the hash of their databases, and some 85 series of `/metrics`: all but timings and those of Go, gRPC and the process.
+
+**As it was given, the proof is not exact.** Two series differed, since a member replays its log at each start:
+
+| Series | Restarted | Restored |
+|---|---|---|
+| `etcd_debugging_store_writes_total{action="create"}` | 1, for the entry that added the member | Absent, as the log begins at a snapshot |
+| `etcd_debugging_store_reads_total{action="get"}`, the probes | 31 | 51 |
+
+**It needs one more step:** let both etcds have made a snapshot of Raft's, as each does after `--snapshot-count` entries. Nothing before that is replayed. In four such pairs, with a count of 1 to 10, the first series was absent from both, and the second differed by one or not at all.
+The rest differed only in counts of flushes and bytes, and once by a page of the file, which also vary between equal runs. So the sign fades in a healthy etcd too. A rule on it would take that for a restored one, as the fix that failed did.
+
+Nothing that Cairn writes can help: keys, leases and alarms are all in the snapshot, and writes move the index and the term only as probes and elections do.
+
+**One sign could be planted,** outside the keys. A restore drops etcd's list of members, so a learner that never starts would be missed: it outlasted a restart, and not a restore. That was not built.
+It takes the only place for a learner, which an operator needs to replace a member (a second was refused), and whoever removes it makes a restart look like a restore. Nor would it end the wrong answer, since the same restore by a copy of the folders keeps the learner.
+
+So the proof holds for every design that leaves etcd's membership alone, and the stale read is one more form of [a false word](a-false-trust-registry.md). An error in both runs means deleting `trust-registry`, after which a power cut and one dead node stop the cluster until that node is given up.
