@@ -132,7 +132,8 @@ Only the first three entries were measured with the present rules for safety, or
 | [An independent check](independent-check.md) | An audit from outside, repeated by models that wrote none of the code. The first six runs took their limits from the documents; [the seventh](independent-check.md#a-seventh-time) did not, and **overturned** their verdict. |
 | [A quick check](a-quick-check.md) | The scenes are built unoptimized and can run on one seed. CI's stages run side by side. |
 | [What the fixes of restores left](what-the-fixes-of-restores-left.md) | Rounds wait for a disk that has just failed, and disks of 0.1.0 can keep their data after a rebuild. |
-| [One copy of a put into a removed bucket](one-copy-in-a-removed-bucket.md) | A disk that has gone back past a move revives the bucket by itself. |
+| [One copy of a put into a removed bucket](one-copy-in-a-removed-bucket.md) | A disk that has gone back past a move revives the bucket by itself. **Overturned** by the next. |
+| [Keeping the objects of removed buckets](keeping-removed-buckets.md) | No disk revives a bucket or erases its objects. They are kept and counted until an operator decides. |
 | [Checking the proofs](checking-the-proofs.md) | Nine of ten known issues cannot be fixed. The loss of a put into a removed bucket could, and a narrower form is left. |
 | [Attacking kept copies](attacking-kept-copies.md) | Four places still erased a copy that could not be read just then, and a presumed floor disputed live objects. All are mended. |
 | [A second place for a salvaged value](a-second-place-for-a-salvaged-value.md) | A value that cannot be read just then is kept under a key of its own, if an older one is salvaged already. |

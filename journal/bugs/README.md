@@ -25,7 +25,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [Two clocks that stood still in an outage end locks and expire new objects](two-clocks-that-stood-still-end-a-lock.md) | **open** |
-| [A bucket that is removed after a false `trust-registry` takes its hidden objects along](a-bucket-removed-after-a-false-word.md) | open |
+| [A bucket that is removed after a false `trust-registry` takes its hidden objects along](a-bucket-removed-after-a-false-word.md) | fixed |
 | [An image that comes after `accept-survivors` loses objects if the floor rises during its hand-over](a-late-image-skips-objects.md) | fixed |
 | [A version that was given up covers a later conditional put](a-kept-version-covers-a-conditional-put.md) | fixed |
 | [A drive that takes no writes hands nothing over, and its last copies are given up](a-drive-that-takes-no-writes-hands-nothing-over.md) | fixed |
@@ -40,7 +40,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A disk file that is deleted under a running node goes on counting as a copy](a-deleted-disk-file-counts-as-a-copy.md) | fixed |
 | [A sweep erases a salvaged value on the word of a copy that has rotted](a-sweep-erases-a-salvaged-value.md) | fixed |
 | [A second machine with a node's file acts as that node, and its healthy disk is recorded as lost](a-twin-with-the-same-address.md) | **partly fixed** |
-| [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | **partly fixed** |
+| [An old disk removes a bucket that has come back, with what was written to it since](an-old-disk-removes-a-recovered-bucket.md) | fixed |
 | [With no fault, a conditional completion ends its upload and makes no object](a-completion-destroys-its-upload.md) | fixed |
 | [A completion that has failed undoes a part that was acknowledged later](a-failed-completion-undoes-a-part.md) | fixed |
 | [With buffered I/O, what a failed flush left in the page cache is acknowledged later](a-failed-flush-leaves-writes-in-the-page-cache.md) | fixed |
@@ -104,7 +104,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A disk with no timeline undoes a put, after the registry went back with its memory](a-disk-with-no-timeline-undoes-a-put.md) | **partly fixed** |
 | [Gets, scrubs and recovery believe a drive that reads as zeros for a while](a-drive-that-reads-as-zeros-is-believed.md) | fixed |
 | [With no `s3.domain`, a request that names its bucket in the host acts on another](a-host-names-a-bucket-with-no-domain.md) | fixed |
-| [A disk that was cut off sweeps away the last copy of a put into a removed bucket](a-last-copy-in-a-removed-bucket-is-swept.md) | **partly fixed** |
+| [A disk that was cut off sweeps away the last copy of a put into a removed bucket](a-last-copy-in-a-removed-bucket-is-swept.md) | fixed |
 | [`replace` erases the last good copy on a disk that cannot be read just then](replace-erases-the-last-good-copy.md) | fixed |
 | [A spell of wrong reads has intact disks recorded as lost](wrong-reads-lose-intact-disks.md) | fixed |
 | [A restart between two leaps back ends a retention early](a-restart-forgets-a-leap-back.md) | fixed |
@@ -120,7 +120,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | Bug | Status |
 |---|---|
 | [A failed put appears once survivors are accepted](a-failed-put-is-handed-over-before-a-doubt.md) | **open** |
-| [A disk that was long away brings a removed bucket back](a-long-absence-brings-a-removed-bucket-back.md) | **partly fixed** |
+| [A disk that was long away brings a removed bucket back](a-long-absence-brings-a-removed-bucket-back.md) | fixed |
 | [minio-js misses keys, or lists for ever](a-next-marker-misleads-minio-js.md) | fixed |
 | [A failed removal or maintenance lands after its opposite was acknowledged](a-failed-change-lands-after-its-opposite.md) | fixed |
 | [A failed `import-key` lands after `revoke-key` found no such key](a-failed-import-lands-after-a-revocation.md) | fixed |
@@ -188,9 +188,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A put that races the removal of its bucket brings the bucket back](a-failed-put-brings-a-removed-bucket-back.md) | fixed |
 | [A presumed floor counts as passed on though no member has noted it](a-presumed-floor-is-passed-to-nobody.md) | **partly fixed** |
 | [A retired disk brings deleted objects back once a partition has lost all its settled members](a-retired-disk-undoes-deletes.md) | fixed |
-| [One old disk brings a removed bucket back](one-old-disk-brings-a-removed-bucket-back.md) | **partly fixed** |
-| [A rebuild brings back a bucket that was removed while a node was down](a-rebuild-brings-a-removed-bucket-back.md) | **partly fixed** |
-| [A restored disk's round waits for the third member](a-round-waits-for-the-third-member.md) | **open** |
+| [One old disk brings a removed bucket back](one-old-disk-brings-a-removed-bucket-back.md) | fixed |
+| [A rebuild brings back a bucket that was removed while a node was down](a-rebuild-brings-a-removed-bucket-back.md) | fixed |
+| [A restored disk's round waits for the third member](a-round-waits-for-the-third-member.md) | fixed |
 | [AWS CLI 2 exits with 0 when a failed copy's connection is cut](a-cut-copy-misleads-the-aws-cli.md) | fixed |
 | [A null version that lands late is shown as current](a-late-null-version-is-shown-as-current.md) | fixed |
 | [A `put-back` that fails leaves an old version current, and says that it left the key](put-back-leaves-an-old-version-current.md) | fixed |
@@ -204,7 +204,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`setup` founds a cluster on misread addresses and columns](setup-misreads-its-list.md) | fixed |
 | [`safe-to-stop` says "safe" if it cannot place a member of etcd](safe-to-stop-cannot-place-a-member.md) | fixed |
 | [With `--never-restored`, a disk keeps its vote though its last put and that put's note are gone](a-kept-vote-outlasts-a-lost-note.md) | **partly fixed** |
-| [A disk that is taken back after it seemed blank revives a removed bucket](a-disk-that-is-taken-back-revives-a-bucket.md) | **partly fixed** |
+| [A disk that is taken back after it seemed blank revives a removed bucket](a-disk-that-is-taken-back-revives-a-bucket.md) | fixed |
 | [Empty keys and keys with a zero byte break listings and expiry](names-are-checked-in-some-places.md) | fixed |
 | [Our nginx file inherits `gzip on`, and true conditions get 412](nginx-compresses-objects.md) | fixed |
 | [`put-back` covers a delete marker that is written during its run](put-back-covers-a-concurrent-marker.md) | fixed |

@@ -1,6 +1,6 @@
 # A disk that is taken back after it seemed blank revives a removed bucket
 
-Kind: wrong answer. Status: partly fixed. Found by: a tester of the operator's tools.
+Kind: wrong answer. Status: fixed. Found by: a tester of the operator's tools.
 
 **How it showed.** A node started with a blank drive at its path, a bucket was emptied and removed, and the right drive was put back. The bucket returned as `NAME-recovered-ID`, with 20 of 20 deleted objects. Nothing had been restored.
 
@@ -19,3 +19,7 @@ A tester of this fix gave a second node a blank drive too, and put the first rig
 
 No fix was built. Two were weighed, by reading. To leave the disk lost would keep a cluster from coming back from a backup of its drives. To take it back and not revive the bucket would sweep away what may be the last copy of a put.
 To tell this drive from an old image, the map would have to keep the stamp that it overwrites when it takes a disk back.
+
+## How it was closed
+
+No disk [revives a bucket, or erases its objects, unasked](../keeping-removed-buckets.md) any more. That replaces the fixes above, and leaves nothing of this bug. The test is `a_disk_that_is_needed_back_after_it_seemed_blank_brings_no_removed_bucket_back`.

@@ -1,6 +1,6 @@
 # A disk that was cut off sweeps away the last copy of a put into a removed bucket
 
-Kind: lost data. Status: partly fixed. Found by: the review of commit fa590a3d.
+Kind: lost data. Status: fixed. Found by: the review of commit fa590a3d.
 
 **How it showed.** In simulation, three members that knew nothing of a removal acknowledged a put. Two were then restored or wiped, and the third swept its copy away.
 
@@ -32,3 +32,7 @@ A new disk may never have heard the bucket's name, and then calls it `bucket-rec
 A member that is given up is not waited for. If it has the second copy, and the other has lost its own, the third sweeps the put away once both seats are filled. This was found by reading.
 `known_issue_the_third_sweeps_that_put_if_one_loses_its_copy_and_the_other_is_given_up` shows it.
 To revive the bucket then would undo a removal after one missed delete and one absence.
+
+## How it was closed
+
+No disk [revives a bucket, or erases its objects, unasked](../keeping-removed-buckets.md) any more. That replaces the fixes above, and leaves nothing of this bug. The test is `the_third_keeps_that_put_if_one_loses_its_copy_and_the_other_is_given_up`.

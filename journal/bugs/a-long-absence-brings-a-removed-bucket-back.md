@@ -1,6 +1,6 @@
 # A disk that was long away brings a removed bucket back
 
-Kind: wrong answer. Status: partly fixed. Found by: the oracle of removals, in a scene that had taken it for right.
+Kind: wrong answer. Status: fixed. Found by: the oracle of removals, in a scene that had taken it for right.
 
 **How it showed.** A disk missed a delete and the removal, and returned after 32,768 changes of the map. The bucket came back in doubt, though nothing was restored.
 
@@ -19,3 +19,7 @@ The bucket still returns if a fellow member is lost, given up or still catching 
 
 The need for `replace` falls short of P6. A tester of the fix made that many changes in seven minutes, by tagging a bucket. `known_issue_a_disk_that_was_long_away_and_missed_a_removal_must_be_replaced` shows it.
 Left to try: let the disk serve if the openings in its timeline prove that it is of the map's history.
+
+## How it was closed
+
+No disk [revives a bucket, or erases its objects, unasked](../keeping-removed-buckets.md) any more. That replaces the fixes above, and leaves nothing of this bug. The test is `a_disk_that_was_long_away_and_missed_a_removal_serves_again`.

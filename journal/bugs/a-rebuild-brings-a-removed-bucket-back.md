@@ -1,6 +1,6 @@
 # A rebuild brings back a bucket that was removed while a node was down
 
-Kind: wrong answer. Status: partly fixed. Found by: a tester of the operator's tools.
+Kind: wrong answer. Status: fixed. Found by: a tester of the operator's tools.
 
 **How it showed.** One node was stopped, and a bucket was emptied and removed. etcd then lost its data, the node started, and `rebuild-registry` was run. The bucket was listed as `NAME-recovered-ID`, `possibly-stale` reads gave 20 of 20 deleted objects, and `status` said that all was whole. 0.2.0 does the same.
 
@@ -22,3 +22,7 @@ A rebuild used to save by chance [the last copies that a sweep takes for missed 
 ## What is left
 
 The bucket still returns if the copy cannot show that the disk was only away: it is older than the disk's last epoch, is itself from a rebuild that the disk missed, or has no record that the disk stopped or fell behind. These were found by reading, and have no test of their own.
+
+## How it was closed
+
+No disk [revives a bucket, or erases its objects, unasked](../keeping-removed-buckets.md) any more. That replaces the fixes above, and leaves nothing of this bug. The test is `a_rebuild_brings_no_bucket_back_that_was_removed_while_a_node_was_down`.

@@ -1,6 +1,6 @@
 # A restored disk's round waits for the third member
 
-Kind: error. Status: open. Found by: a tester of the fixes of removed buckets. It came with [one of those](a-last-copy-in-a-removed-bucket-is-swept.md#once-the-two-had-caught-up).
+Kind: error. Status: fixed. Found by: a tester of the fixes of removed buckets. It came with [one of those](a-last-copy-in-a-removed-bucket-is-swept.md#once-the-two-had-caught-up).
 
 **How it showed.** C was down while a bucket was emptied and removed. A went away, and C returned and caught up. B's disk was then restored. It never caught up from C, and puts got 503 until A returned or was given up. Gets worked.
 
@@ -19,3 +19,7 @@ We found no rule that tells them apart. That is no proof: a second reader showed
 | Fail only the partitions with such objects, not the whole pull | It would help for a small bucket. Left to try. |
 
 **Test.** `known_issue_a_restored_disk_waits_for_the_third_if_its_source_has_missed_a_removal`. It passes if the bucket is only emptied.
+
+## How it was closed
+
+No disk [revives a bucket, or erases its objects, unasked](../keeping-removed-buckets.md) any more. That replaces the fixes above, and leaves nothing of this bug. The test is `so_it_does_if_its_source_has_missed_a_removal_too`.

@@ -1,6 +1,6 @@
 # An old disk removes a bucket that has come back, with what was written to it since
 
-Kind: lost data. Status: partly fixed. Found by: not recorded.
+Kind: lost data. Status: fixed. Found by: not recorded.
 
 ## How it showed
 
@@ -130,3 +130,7 @@ It also came back when a single machine was turned back, so leaving out the lost
 `a_member_that_was_cut_off_after_a_put_and_declared_lost_revives_no_bucket` and `one_member_that_is_turned_back_to_just_after_a_put_revives_no_bucket` fail with that rule.
 
 Not tried: reviving only when a second former holder confirms that it has the put and was turned back too. That needs a new exchange between disks that are closing.
+
+## How it was closed
+
+No disk [revives a bucket, or erases its objects, unasked](../keeping-removed-buckets.md) any more. That replaces the fixes above, and leaves nothing of this bug. The test is `they_keep_that_put_if_its_last_copy_is_on_a_member`.

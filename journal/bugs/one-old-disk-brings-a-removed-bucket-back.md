@@ -1,6 +1,6 @@
 # One old disk brings a removed bucket back
 
-Kind: wrong answer. Status: partly fixed. Found by: a tester of the core.
+Kind: wrong answer. Status: fixed. Found by: a tester of the core.
 
 **How it showed.** A bucket was emptied and removed. Partitions moved, and one node restarted with an older image of its disk. The bucket was listed as `NAME-recovered-ID`, and `possibly-stale` reads gave 15 of 20 deleted objects.
 
@@ -36,3 +36,7 @@ The scenes `they_keep_that_put_if_*` demand a revival in the second. Of these op
 | Keep the objects on a disk that goes on serving | It needs a note that sweeps, digests and hand-overs obey, and a command that ends it. It would mend the cases in which the disk cannot be spared. |
 
 The test is `known_issue_a_machine_that_is_restored_with_its_memory_brings_a_removed_bucket_back`.
+
+## How it was closed
+
+No disk [revives a bucket, or erases its objects, unasked](../keeping-removed-buckets.md) any more. That replaces the fixes above, and leaves nothing of this bug. The test is `a_machine_that_is_restored_with_its_memory_brings_no_removed_bucket_back`.

@@ -3,8 +3,8 @@
 use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
-use crate::DiskId;
 use crate::checksum::{Sum, Table};
+use crate::{BucketId, DiskId};
 
 /// A snapshot ends with these only if one is set, and only a change of that level may set one. So
 /// until then, earlier releases read the same bytes and get the same checksum.
@@ -14,6 +14,8 @@ pub(crate) struct Additions {
     pub released: OrdSet<DiskId>,
     /// See [`Map::terms`](crate::Map::terms).
     pub terms: imbl::OrdMap<crate::Topic, crate::topic::CountedTerms>,
+    /// See [`Map::purged_buckets`](crate::Map::purged_buckets).
+    pub purged: OrdSet<BucketId>,
 }
 
 impl Additions {
@@ -24,8 +26,9 @@ impl Additions {
 
 impl Table for Additions {
     fn compare(&self, after: &Self, sum: &mut Sum) {
-        let Self { released, terms } = self;
+        let Self { released, terms, purged } = self;
         sum.set(released, &after.released);
         sum.map(terms, &after.terms);
+        sum.set(purged, &after.purged);
     }
 }

@@ -106,6 +106,7 @@ impl Change {
             | Self::NoteUsage { .. }
             | Self::NoteDiverged { .. } => Level::FIRST,
             Self::ListNode { .. } | Self::ReleaseDisk { .. } => Level::FOURTH,
+            Self::PurgeBucket { .. } => Level::FOURTH,
             Self::Configure { setting, .. } => setting.level(),
             Self::SetTerms { .. } => Level::FOURTH,
             // It brings the level of its entry back with it.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::branches::Branches;
-use crate::{Bucket, Change, Disk, DiskId, Epoch, Landmark, Map, Partition, PartitionId};
+use crate::{Bucket, Change, Disk, DiskId, Epoch, Map, Partition, PartitionId};
 
 /// More epochs than any copy can lag by, [leaps](crate::leaps) included. Disks may hold versions from
 /// all of those.
@@ -30,6 +30,8 @@ impl Map {
         map.rebuild_skips.push(Epoch(self.epoch.0 + 1)..now);
         map.branches = Branches::anew(self);
         map.unsure_removals = self.removed_buckets.clone();
+        // Disks may have objects of another history, which no operator has seen counted.
+        map.additions.purged.clear();
         // An operator may have ended any of these since, and a dead node would then not be rebuilt.
         map.maintenance.clear();
         map.forget_floors_before(now);
@@ -138,18 +140,6 @@ impl Map {
         then.seat_of(member).is_none()
             && (is_seen_leaving
                 || !self.copys_trail.shares(&saved.trail, saved.leaps.step(ratified)))
-    }
-
-    /// Whether `disk` came to `seen` in the history of the copy that this map was rebuilt from, and
-    /// that has it on record as stopped, or as having missed writes since.
-    pub fn has_only_lagged_the_copy(&self, disk: DiskId, seen: Landmark) -> bool {
-        let was_away = |it: &Disk| {
-            it.stopped.is_some() || (seen.epoch..self.rebuilt_at).contains(&it.fell_behind_at)
-        };
-        seen.epoch < self.rebuilt_at
-            && seen.digest_bits() != 0
-            && self.copys_trail.landmark(seen.epoch, self.leaps.step(seen.epoch)) == seen
-            && self.disk(disk).is_some_and(was_away)
     }
 
     /// Whether a rebuild passed over this id, which the map lacks. If not, its disk was removed.

@@ -314,26 +314,27 @@ pub fn may_predate(map: &Map, key: &[u8], epoch: Epoch) -> bool {
     bucket_of(key).and_then(|bucket| map.bucket(bucket)).is_none_or(|it| it.created_at < epoch)
 }
 
-/// Whether `key` is garbage, because its bucket has been removed.
+/// Whether the bucket of `key` has been removed.
 pub fn is_in_removed_bucket(map: &Map, key: &[u8]) -> bool {
     bucket_of(key).is_some_and(|bucket| map.removed_buckets().contains(&bucket))
 }
 
-/// Whether this is an object of a removed bucket, and not its tombstone.
-pub fn may_revive_its_bucket(map: &Map, key: &[u8], stat: &cairn_store::Stat) -> bool {
-    is_in_removed_bucket(map, key) && keeps_its_bucket(key) && stat.object.is_some()
+/// Whether `key` is that of an object or a version in a removed bucket that is not purged. Disks copy
+/// such entries as they do any others, and no client reaches them.
+pub fn is_kept(map: &Map, key: &[u8]) -> bool {
+    is_in_removed_bucket(map, key)
+        && keeps_its_bucket(key)
+        && bucket_of(key).is_some_and(|bucket| !map.purged_buckets().contains(&bucket))
 }
 
-/// Whether it is one, in a partition that has lost what came after it.
-/// It may be from a backup that was put back for its sake, so it is no garbage.
-pub fn revives_its_bucket(map: &Map, key: &[u8], stat: &cairn_store::Stat) -> bool {
-    may_revive_its_bucket(map, key, stat)
-        && partition(map, key).is_some_and(|id| map.is_bound_for_doubt(id))
+/// Whether `key` is any other key of a removed bucket. Each disk erases those by itself.
+pub fn is_garbage(map: &Map, key: &[u8]) -> bool {
+    is_in_removed_bucket(map, key) && !is_kept(map, key)
 }
 
 /// Whether the members of the partition of `key` have changed after `epoch`, or have begun to.
 /// If all have been rolled back since, that counts as a change: none need have what they had then.
-pub fn is_reseated_since(map: &Map, key: &[u8], epoch: Epoch) -> bool {
+fn is_reseated_since(map: &Map, key: &[u8], epoch: Epoch) -> bool {
     partition(map, key).and_then(|id| map.partition(id)).is_some_and(|it| {
         it.seated_at > epoch || it.seats.iter().all(|&seat| map.seated(seat).rolled_back_at > epoch)
     })

@@ -39,6 +39,8 @@ pub struct Route {
     /// A version from before this epoch may be on no member, and turn up yet: it has failed under another
     /// mode, or was given up. So conditional writes stand above it, and no plain write is sent again from below.
     pub unseen_before: Epoch,
+    /// If so, its keys are only copied between disks.
+    pub is_bucket_removed: bool,
 }
 
 impl Route {
@@ -52,6 +54,11 @@ impl Route {
             // Epochs of two histories cannot tell which of its versions came after the removal.
             members.doubt = Some(Epoch(u64::MAX));
         }
+        route.is_bucket_removed = key::is_in_removed_bucket(map, key);
+        if route.is_bucket_removed {
+            // A replica answers only those who know of the removal.
+            route.landmark = map.landmark(route.members.basis.max(map.catalog_changed_at()));
+        }
         (route.versioning, route.mode_changes) =
             bucket.map(|it| (it.settings.versioning, it.mode_changes)).unwrap_or_default();
         let accepted = route.versioning.has_versions().then(|| map.accepted_doubt(route.partition));
@@ -59,12 +66,27 @@ impl Route {
         Some(route)
     }
 
+    /// This route for a [kept](key::is_kept) value. Nothing shows that it was deleted or has failed,
+    /// so it has no floor, and is handed over as in a doubt.
+    pub fn for_kept_value(mut self) -> Self {
+        (self.members.floor, self.members.doubt) = (Epoch(0), Some(Epoch(u64::MAX)));
+        self
+    }
+
     /// For a request that is about no key.
     pub fn of_partition(map: &Map, id: PartitionId) -> Option<Self> {
         let members = map.members(id)?;
-        let (versioning, mode_changes, unseen_before) = Default::default();
+        let (versioning, mode_changes, unseen_before, is_bucket_removed) = Default::default();
         let (landmark, map_epoch) = (map.landmark(members.basis), map.epoch());
-        Some(Self { members, map_epoch, landmark, versioning, mode_changes, unseen_before })
+        Some(Self {
+            members,
+            map_epoch,
+            landmark,
+            versioning,
+            mode_changes,
+            unseen_before,
+            is_bucket_removed,
+        })
     }
 
     /// The seats of the disks that are not lost.

@@ -177,6 +177,16 @@ pub enum Command {
     },
     /// Has every disk forget the future dates that wrong clocks gave to objects that are now deleted
     ForgetFutureDates,
+    /// Brings a removed bucket back under another name, with the objects that the disks keep of it
+    ReviveBucket {
+        /// Its id, as `status` shows it
+        id: String,
+    },
+    /// Erases the objects that the disks keep of a removed bucket
+    PurgeBucket {
+        /// Its id, as `status` shows it
+        id: String,
+    },
     /// Finishes an upgrade: turns on the new features, once every node runs a release that has them
     RaiseLevel(super::hosts::HostChoices),
     /// Serves S3 by path at this host name, such as a balancer's or a CDN's
@@ -347,6 +357,9 @@ pub struct Status {
     /// How many objects and versions wait for `settle-disputes`.
     #[serde(default)]
     pub disputed: u64,
+    /// Those whose objects wait for `revive-bucket` or `purge-bucket`.
+    #[serde(default)]
+    pub removed_buckets: Vec<super::removed_buckets::RemovedBucket>,
     /// By name.
     pub nodes: Vec<NodeStatus>,
     /// The host names that `add-host` has listed.
@@ -454,6 +467,9 @@ pub struct DiskStatus {
     pub capacity_bytes: Option<u64>,
     /// How far its scrub has come, if one is under way.
     pub scrubbed_percent: Option<u8>,
+    /// Its part in [`Status::removed_buckets`].
+    #[serde(skip)]
+    pub(super) kept: Vec<cairn_cluster::KeptBucket>,
     /// Its part in [`Status::disputed`].
     #[serde(skip)]
     pub(super) disputes: Vec<(cairn_map::PartitionId, u64)>,

@@ -13,6 +13,7 @@ mod objects;
 pub mod parting;
 mod plots;
 pub mod put_back;
+pub mod removed_buckets;
 mod service;
 pub mod settings;
 mod status;

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use super::api::{
     DiskState, DiskStatus, Doubt, Location, NodeJobs, NodeStatus, Replica, Status, VersionName,
 };
-use super::{disputes, service};
+use super::{disputes, removed_buckets, service};
 use crate::daemon::{AdminCall, Daemon, LocalDisk};
 
 pub(super) const NODES_AT_ONCE: usize = 128;
@@ -39,12 +39,15 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     warnings.extend(service::room_warning(&nodes));
     warnings.extend(super::settings::lost_rules_warning(&map));
     let disputed = disputes::count(&nodes);
+    let removed_buckets = removed_buckets::count(&nodes);
+    warnings.extend(removed_buckets.iter().map(|it| it.warning()));
     Ok(Status {
         outages: service::outages(&map, &nodes)
             .into_iter()
             .chain(disputes::outage(disputed))
             .collect(),
         disputed,
+        removed_buckets,
         room: service::room(&nodes),
         to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
@@ -129,6 +132,7 @@ async fn node_status(
         capacity_bytes: None,
         scrubbed_percent: None,
         disputes: Vec::new(),
+        kept: Vec::new(),
     }));
     disks.sort_by_key(|disk| shortest_first(&disk.path.to_string_lossy()));
     let cairn_map::Node { name, zone, address, .. } = node.clone();
@@ -155,6 +159,7 @@ fn shortest_first(name: &str) -> (usize, String) {
 fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
     let scrubbed_percent = seen.as_ref().and_then(|seen| seen.scrubbed_percent);
     let disputes = seen.iter().flat_map(|seen| seen.disputes.clone()).collect();
+    let kept = seen.iter().flat_map(|seen| seen.kept.clone()).collect();
     let (fill_bytes, mut problem) =
         seen.map(|seen| (seen.fill_bytes, seen.problem)).unwrap_or_default();
     let (used_bytes, capacity_bytes) = fill_bytes.unzip();
@@ -182,6 +187,7 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
         capacity_bytes,
         scrubbed_percent,
         disputes,
+        kept,
     }
 }
 

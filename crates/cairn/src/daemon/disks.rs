@@ -60,6 +60,9 @@ pub struct LocalDisk {
     /// How many disputed objects it has in each partition that has any.
     #[serde(default)]
     pub disputes: Vec<(cairn_map::PartitionId, u64)>,
+    /// What it keeps of removed buckets.
+    #[serde(default)]
+    pub kept: Vec<cairn_cluster::KeptBucket>,
     /// What to do about it, if it may be readable and yet hands nothing over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withheld: Option<String>,
@@ -248,6 +251,10 @@ impl Daemon {
                 withheld: self.devices.denied.lock().contains(&path).then(|| IS_DENIED.into()),
                 path,
                 disputes: disputes.into_iter().flatten().collect(),
+                kept: match *state {
+                    DiskState::Serving(id) => host.kept_on(id),
+                    _ => Vec::new(),
+                },
                 usage: device.as_ref().ok().and_then(|device| device.upgrade()?.usage()),
                 problem: stats
                     .is_none()

@@ -320,6 +320,10 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             that sends its old date gets 304 for If-Modified-Since, and passes If-Unmodified-Since, \
             though the bytes have changed. Empty such clients' caches. No object is lost."
             .into(),
+        Command::PurgeBucket { .. } => "This erases for good whatever any disk has of that bucket, \
+            now or when it returns, locked objects too. After a restore or a loss they may be the \
+            last copies of acknowledged puts: `revive-bucket` shows them."
+            .into(),
         Command::RaiseLevel(_) => "After this, no node can go back to a release that lacks the new \
             features. From level 4 on, links of Signature Version 2 get 403, unless \
             `s3.presigned_v2` is set. And a host name with a dot gets 400 unless it is listed, so \
@@ -339,6 +343,7 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::NeverRestored { promised: false }
         | Command::Scrub
         | Command::AddHost { .. }
+        | Command::ReviveBucket { .. }
         | Command::CreateKey { .. }
         | Command::CreateBucket { .. }
         | Command::Grant { .. }

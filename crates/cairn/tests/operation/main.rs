@@ -25,6 +25,7 @@ mod membership;
 mod memory_snapshots;
 mod never_restored;
 mod recovery;
+mod removed_buckets;
 mod runbook;
 mod secrets;
 mod setup;

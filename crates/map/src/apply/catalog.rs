@@ -60,7 +60,15 @@ impl Map {
         self.add_bucket(Bucket { opened_at: self.epoch, in_doubt: true, ..bucket })?;
         self.removed_buckets.remove(&id);
         self.unsure_removals.remove(&id);
+        self.additions.purged.remove(&id);
         self.fenced_at = self.epoch;
+        Ok(())
+    }
+
+    /// To repeat it is no error, so that its proposer goes on to have it ratified.
+    pub(super) fn purge_bucket(&mut self, id: BucketId) -> Applied {
+        require(self.removed_buckets.contains(&id), Refusal::NoSuchBucket)?;
+        self.additions.purged.insert(id);
         Ok(())
     }
 

@@ -27,7 +27,7 @@ impl Map {
     }
 
     /// Whether lost `disk` has held a partition that is in doubt, or has too few members without it.
-    pub fn is_needed_back(&self, disk: &Disk) -> bool {
+    fn is_needed_back(&self, disk: &Disk) -> bool {
         let mut held = disk.partitions.iter().chain(disk.leftover.iter());
         held.any(|id| self.vacancy_for(disk, id).is_some())
     }

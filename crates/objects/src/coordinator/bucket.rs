@@ -90,8 +90,8 @@ impl Coordinator {
     ///
     /// The bucket is closed to writes, seen to be empty, and removed only if it has stayed closed.
     /// An acknowledged put has reached a quorum before the closing did, so the listing sees it.
-    /// A put that failed may show up later, but a read reopens the bucket before it shows an object,
-    /// and so does a disk before it copies one.
+    /// A put that failed may show up later, but a read reopens the bucket before it shows an object.
+    /// Otherwise the disks keep it, for an operator to revive or purge.
     pub async fn delete_bucket(self: &Arc<Self>, id: BucketId) -> Result<(), Error> {
         let bucket = self.latest_map().await?.bucket(id).cloned().ok_or(Error::NoSuchBucket)?;
         // A bucket that is in use must not be closed just to find that out.

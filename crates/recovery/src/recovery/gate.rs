@@ -142,18 +142,4 @@ impl Gate {
     pub async fn secure(&self, landmark: Landmark) -> Result<(), Refusal> {
         self.guard.secure(landmark).await
     }
-
-    /// Calls off the removal of the bucket of `key`, before the disk takes a value of it from a peer.
-    ///
-    /// The disk may have told the remover that it has none. A failed put would then be on two members of
-    /// a removed bucket, where no sweep can tell it from an acknowledged one.
-    pub async fn before_copy(&self, key: &[u8]) -> Result<(), Refusal> {
-        let closed = |id| Some((id, self.node.peek_map().bucket(id)?.closing?));
-        match key::bucket_of(key).and_then(closed).filter(|_| key::keeps_its_bucket(key)) {
-            Some((id, closing)) => {
-                Box::pin(self.guard.reopen_bucket(id, closing)).await.or(Err(Refusal::Unreachable))
-            }
-            None => Ok(()),
-        }
-    }
 }

@@ -291,10 +291,7 @@ impl<'a> QuorumRead<'a> {
         if self.expects_memory_snapshots && self.calls.expected().any(is_awaited) {
             return None;
         }
-        let is_needed = |newest: &Holding| {
-            self.needs_unanimity || (version(newest) > version(&least) && self.would_undo_removal())
-        };
-        let unanimous = self.tally.unanimous_least().filter(is_needed);
+        let unanimous = self.tally.unanimous_least().filter(|_| self.needs_unanimity);
         unanimous.into_iter().chain([least]).max_by_key(version)
     }
 
@@ -380,14 +377,6 @@ impl<'a> QuorumRead<'a> {
     fn may_decide_removal(&self) -> bool {
         matches!(self.goal, Goal::Stat)
             && key::is_in_closing_bucket(&self.calls.node.peek_map(), self.key)
-    }
-
-    /// A sweep revives a removed bucket if two members have values of one key, even if one has missed
-    /// the delete and the other has a later put that failed.
-    fn would_undo_removal(&self) -> bool {
-        let has_value =
-            |&seat: &Seat| self.tally.holding(seat).is_some_and(|it| it.object.is_some());
-        self.calls.route.seats().filter(has_value).count() > 1 && self.may_decide_removal()
     }
 
     fn record(&mut self, seat: Seat, response: Response) {

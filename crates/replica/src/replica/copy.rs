@@ -145,7 +145,7 @@ impl Replica {
                 }
             }
             let submit = |_: &Route| staged.take().map(|it| it.submit(&self.store));
-            match handler.admit_copy(key, stat.object.is_some(), submit).await {
+            match handler.admit_copy(key, submit).await {
                 Ok(written) => {
                     written.ok_or(Refusal::Missing)?.await?;
                     return self.note_deleted_date(key).await;

@@ -68,7 +68,7 @@ impl Replica {
         self.note_date_to_replace(key, version, Some(attributes)).await?;
         let header = Header { key: key.clone(), version, attributes, metadata: Bytes::new() };
         let record = |_: &Route| self.store.put_lost(header, object.size_bytes);
-        self.handler(&route)?.admit_copy(key, true, record).await?.await?;
+        self.handler(&route)?.admit_copy(key, record).await?.await?;
         Ok(())
     }
 }

@@ -129,7 +129,7 @@ impl Replica {
             }
             None => self.store.put_lost(header, object.size_bytes),
         };
-        self.handler(route)?.admit_copy(key, true, record).await?.await?;
+        self.handler(route)?.admit_copy(key, record).await?.await?;
         // A member that is behind may be why a failed put was taken for an acknowledged one.
         let behind = route.disks.iter().filter(|it| it.behind).map(|it| it.disk.0);
         let behind = Vec::from_iter(behind);

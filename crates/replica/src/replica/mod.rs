@@ -8,7 +8,8 @@ pub mod dispute;
 pub mod fence;
 pub mod gaps;
 mod in_place;
-pub mod leases;
+pub mod kept;
+mod leases;
 pub mod locks;
 pub mod loss;
 pub mod read;
@@ -28,6 +29,7 @@ use std::sync::atomic::AtomicU64;
 use cairn_map::{DiskId, Epoch, Landmark, NodeId, Rule};
 use cairn_store::{Handle, Key, Pending, Sight, Stat};
 
+pub use self::kept::{Kept, KeptBucket};
 use self::leases::Leases;
 pub use self::loss::{Unreadable, Voiding};
 use crate::counters::Event;
@@ -71,6 +73,7 @@ pub struct Replica {
     /// Many gets of one key may all ask for its read repair.
     copies: Turns,
     pub damage: damage::Damage,
+    pub kept: Kept,
     gaps: gaps::Gaps,
     /// Told when the node stops serving it.
     pub detached: tokio::sync::Notify,
@@ -103,6 +106,7 @@ impl Replica {
             background_opens: read::BackgroundOpens::default(),
             copies: Turns::default(),
             damage: damage::Damage::default(),
+            kept: Kept::default(),
             gaps: gaps::Gaps::default(),
             detached: tokio::sync::Notify::new(),
         }
@@ -283,21 +287,17 @@ impl Handler<'_> {
         }
     }
 
-    /// The same for an entry that comes from another disk, and `is_value` unless it is a tombstone.
-    ///
-    /// To close a bucket and to reopen it both fence, so no value is admitted into one that is closed.
+    /// The same for an entry that comes from another disk.
     async fn admit_copy<T>(
         &self,
         key: &[u8],
-        is_value: bool,
         submit: impl FnOnce(&Route) -> T,
     ) -> Result<T, Refusal> {
-        if is_value {
-            // This node may not have heard of the closing yet.
-            self.admit(key, |_| ()).await?;
-            self.replica.gate.before_copy(key).await?;
+        let submitted = self.admit(key, submit).await?;
+        if key::is_kept(&self.node.peek_map(), key) {
+            self.replica.kept.changed.notify_one();
         }
-        self.admit(key, submit).await
+        Ok(submitted)
     }
 
     fn check(&self, key: &[u8]) -> Result<Standing, Refusal> {
@@ -322,8 +322,11 @@ impl Handler<'_> {
         if let Some(landmark) = self.replica.gate.unsecured(&map, &route, seat) {
             return Ok(Standing::Unsecured(landmark));
         }
-        // Closing a bucket fences, so a caller in this epoch knows of it. Removal does not.
-        if key::is_in_removed_bucket(&map, key) {
+        // Closing a bucket fences, so a caller in this epoch knows of it. Removal does not, and no
+        // client's request is sent by a node that knows of that.
+        if key::is_in_removed_bucket(&map, key)
+            && self.target.basis.epoch < map.catalog_changed_at()
+        {
             return Err(Refusal::Stale(map.epoch()));
         }
         Ok(Standing::Level(route))

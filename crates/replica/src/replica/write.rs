@@ -224,7 +224,7 @@ impl Handler<'_> {
             Content::Object { .. } => None,
         };
         self.replica.gate.before_write(&key, self.target.basis).await?;
-        self.admit_copy(&key, new.is_some(), submit).await?.ok_or(Refusal::Missing)?.await?;
+        self.admit_copy(&key, submit).await?.ok_or(Refusal::Missing)?.await?;
         self.replica.gate.before_ack(&key).await?;
         Ok(Reply::Done)
     }
@@ -253,6 +253,8 @@ impl Handler<'_> {
             // evidence that this version has been superseded, or that it superseded another.
             if version.born_in() < route.seal.0 {
                 return Err(Refusal::Sealed);
+            } else if route.is_bucket_removed {
+                return Err(Refusal::Stale(route.map_epoch()));
             }
             submit(&self.replica.store).ok_or(Refusal::Missing)
         };

@@ -1,6 +1,6 @@
 //! A whole simulated cluster, and all that the simulator knows about it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,8 +50,6 @@ pub struct World {
     pub founding: Call,
     /// Each request in flight holds a clone.
     pub(super) requests: Rc<()>,
-    /// Set by a scene that gives a removed bucket a cause to come back which the oracle cannot see.
-    pub buckets_may_return: Cell<bool>,
     pub(super) promised_level: oracle::PromisedLevel,
 }
 
@@ -72,7 +70,6 @@ impl World {
         let (history, orders, absences, wipes, tags, timelines, machines, requests) =
             Default::default();
         let world = Rc::new(Self {
-            buckets_may_return: false.into(),
             promised_level: oracle::PromisedLevel::default(),
             layout,
             network,

@@ -1,6 +1,7 @@
 //! What a disk needs both its replica and the coordinator for: repairing damaged objects,
 //! removing what nobody will ask for again, and applying lifecycle rules.
 
+mod kept;
 mod lifecycle;
 mod lost_rules;
 mod repair;

@@ -50,7 +50,13 @@ impl Maintenance {
             self.node.route(key).is_ok_and(|route| route.seat_of(self.replica.disk).is_some());
         let wanted = member
             && key::bucket_of(key).is_some_and(|id| self.node.peek_map().bucket(id).is_some());
+        let is_kept = member && key::is_kept(&self.node.peek_map(), key);
         match self.replica.store.stat(key.clone()).await {
+            // No client can replace it, so it is tried once for each scrub.
+            Ok(Some(stat)) if is_kept && stat.is_damaged() => {
+                self.replica.fetch(key, stat.version, Priority::Background).await.ok();
+                Ok(())
+            }
             Ok(Some(stat)) if wanted && stat.is_damaged() => {
                 let fetched = self.replica.fetch(key, stat.version, Priority::Background).await;
                 match fetched {

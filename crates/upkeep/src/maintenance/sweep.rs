@@ -1,27 +1,27 @@
-//! Removing what nobody will ask for again: the keys of deleted buckets, abandoned
+//! Removing what nobody will ask for again: the garbage of removed buckets, abandoned
 //! uploads, parts that outlived their upload, tags that outlived their object, claims whose
 //! coordinator has gone, and salvaged values and scraps that have been replaced.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::sync::Arc;
+use std::pin::pin;
 
-use cairn_map::{BucketId, Change, Day, Map, REPLICAS};
+use cairn_map::{BucketId, Day, Map};
 use cairn_store::{Key, Reader, Stat, Version};
-use futures::StreamExt;
-use futures::future::try_join_all;
-use futures::stream::FuturesUnordered;
+use futures::future::{select, try_join_all};
 
 use super::Maintenance;
+use super::kept::Count;
 use super::lost_rules::SeenRebuild;
 use crate::counters::Event;
 use crate::extension::aged_from_ms;
 use crate::jobs::Blocker;
 use crate::key::{self, Kind, Parsed};
-use crate::message::{Answer, Question, Refusal};
+use crate::message::Refusal;
 use crate::{Error, Node, Sender, UploadId, pieces};
 
 const PAGE_ENTRIES: usize = 256;
+/// While values of removed buckets arrive, they are counted up to so many times in `sweep_every`.
+const COUNTS_PER_SWEEP: u32 = 100;
 
 impl Maintenance {
     pub(super) async fn keep_sweeping(&self) {
@@ -29,55 +29,39 @@ impl Maintenance {
         let job = self.node.disk_job("sweep", self.replica.disk, "passes");
         let mut rebuild = SeenRebuild::new(&self.node);
         loop {
-            let grounds = self.grounds(&self.node.peek_map());
+            let grounds = grounds_in(&self.node.peek_map());
             rebuild.renew(&self.node);
             job.attempt(Blocker::Index, self.sweep(rebuild)).await.ok();
             // The jitter keeps a partition's replicas from all expiring the same uploads.
             let jitter = config.sweep_every.mul_f64(runtime.random() as f64 / u64::MAX as f64);
-            let changed = self.node.map_where(|map| self.grounds(map) != grounds);
-            runtime.within((config.sweep_every + jitter) / 2, changed).await;
+            let changed = self.node.map_where(|map| grounds_in(map) != grounds);
+            let copied = async {
+                self.replica.kept.changed.notified().await;
+                runtime.sleep(config.sweep_every / COUNTS_PER_SWEEP).await;
+            };
+            let pause = (config.sweep_every + jitter) / 2;
+            runtime.within(pause, select(pin!(changed), pin!(copied))).await;
         }
-    }
-
-    /// Changes when there may be more to do about removed buckets.
-    fn grounds(&self, map: &Map) -> (usize, bool, bool, usize) {
-        let removed = map.removed_buckets().len();
-        let is_old = map.disk(self.replica.disk).is_some_and(|it| !it.rolled_back.is_empty());
-        let lost = if removed > 0 { map.disks().filter(|it| it.is_lost()).count() } else { 0 };
-        (removed, removed > 0 && is_old, removed > 0 && map.doubted().next().is_some(), lost)
-    }
-
-    /// Whether the bucket of `key`, which is removed, may yet be revived. A disk that was rolled back
-    /// learns in its next round whether its peers remember more than it does, or in its hand-over if
-    /// it has left the partition.
-    fn may_be_wanted(&self, map: &Map, key: &Key) -> bool {
-        let disk = map.disk(self.replica.disk);
-        let is_old =
-            |id| disk.is_some_and(|it| it.rolled_back.contains(id) || it.leftover.contains(id));
-        key::partition(map, key).is_some_and(|id| is_old(id) || map.is_bound_for_doubt(id))
     }
 
     /// Visits each bucket that has keys on the disk, skipping the objects of those that exist.
     async fn sweep(&self, rebuild: SeenRebuild) -> Result<(), Refusal> {
-        self.replica.catalog.revive().await?;
         let mut next = Some(key::bucket_start(BucketId(1)));
-        let (mut spared, mut last_read) = (BTreeSet::new(), None);
+        let (mut kept, mut last_read) = (Count::default(), None);
         let mut limit = 1;
         while let Some(start) = next {
             let page = self.replica.store.scan(start, None, limit).await?;
             (next, limit) = (page.next, (limit * 4).min(PAGE_ENTRIES));
             let map = self.node.map();
-            let (mut removed, mut objects, mut claims) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut garbage, mut claims) = (Vec::new(), Vec::new());
             let mut last_upload = None;
             for (key, stat) in page.entries {
                 let Some(parsed) = Parsed::of(&key) else { continue };
-                if map.removed_buckets().contains(&parsed.bucket) {
-                    if !self.may_be_wanted(&map, &key) && !spared.contains(&parsed.bucket) {
-                        objects.extend(
-                            key::may_revive_its_bucket(&map, &key, &stat).then(|| key.clone()),
-                        );
-                        removed.push((key, stat.version));
-                    }
+                if key::is_kept(&map, &key) {
+                    kept.add(&map, &key, stat);
+                    continue;
+                } else if key::is_garbage(&map, &key) {
+                    garbage.push((key, stat.version));
                     continue;
                 }
                 match parsed.kind {
@@ -109,103 +93,10 @@ impl Maintenance {
                     }
                 }
             }
-            // A bucket's objects sort before their parts.
-            spared.extend(self.buckets_to_spare(&map, objects).await?);
-            removed.retain(|(key, _)| key::bucket_of(key).is_none_or(|it| !spared.contains(&it)));
-            self.drop_removed(&map, removed).await?;
+            self.drop_garbage(&map, garbage).await?;
             self.settle_abandoned(claims).await?;
         }
-        Ok(())
-    }
-
-    /// The removed buckets of those `objects` that another member may have too. If one is seen to, the
-    /// bucket is revived. That the third lacks it says nothing, as it may have joined in another's place.
-    ///
-    /// The bucket was seen to be empty on two members. So machines that were turned back with their
-    /// memory have taken a put since, or 0.2.0 copied a failed one while it was closed.
-    async fn buckets_to_spare(
-        &self,
-        map: &Arc<Map>,
-        objects: Vec<Key>,
-    ) -> Result<BTreeSet<BucketId>, Refusal> {
-        let (own, limit) = (self.replica.disk, self.node.config.quorum_timeout);
-        // If this machine has gone back, its disk opens again and may revive the bucket by itself.
-        if !objects.is_empty() {
-            let confirm = Question::Confirm { disk: own, since: map.epoch() };
-            self.node.ask_within(limit, self.node.id, confirm).await.ok_or(Refusal::Unreachable)?;
-        }
-        let mut by_peers = BTreeMap::<_, Vec<_>>::new();
-        for key in objects.iter().cloned() {
-            let seats =
-                key::partition(map, &key).and_then(|id| map.partition(id)).map(|it| it.seats);
-            let Some(seats) = seats.filter(|it| it.contains(&own)) else { continue };
-            let peers = seats.into_iter().filter(|&it| it != own && !map.seated(it).is_lost());
-            by_peers.entry((Vec::from_iter(peers), key::bucket_of(&key))).or_default().push(key);
-        }
-        let mut spared = BTreeSet::new();
-        for ((peers, bucket), keys) in by_peers {
-            let Some(bucket) =
-                bucket.filter(|it| peers.len() >= REPLICAS / 2 && !spared.contains(it))
-            else {
-                continue;
-            };
-            let ask = async |&disk| {
-                let question =
-                    Question::LookUpAfter { disk, epoch: map.epoch(), keys: keys.clone() };
-                match self.node.ask_within(limit, map.seated(disk).node, question).await {
-                    Some(Answer::Stats(stats)) if stats.len() == keys.len() => Some(stats),
-                    _ => None,
-                }
-            };
-            let mut asked: FuturesUnordered<_> = peers.iter().map(ask).collect();
-            while let Some(answer) = asked.next().await {
-                let Some(stats) = answer else {
-                    spared.insert(bucket);
-                    continue;
-                };
-                if stats.iter().flatten().any(|it| it.object.is_some()) {
-                    spared.insert(bucket);
-                    self.replica.catalog.revive_one(map.clone(), bucket).await?;
-                    break;
-                }
-            }
-        }
-        Ok(&spared | &self.revive_for_last_copies(map, objects).await?)
-    }
-
-    /// Revives the buckets of those `objects` that both other members may have lost, and gives them.
-    /// One that has come back before, and was removed again, stays removed.
-    async fn revive_for_last_copies(
-        &self,
-        map: &Arc<Map>,
-        objects: Vec<Key>,
-    ) -> Result<BTreeSet<BucketId>, Refusal> {
-        if objects.is_empty() {
-            return Ok(BTreeSet::new());
-        }
-        let (own, follower) = (self.replica.disk, &self.node.follower);
-        // A member that has answered may only just have been found to have gone back.
-        let now = follower.refresh().await.or(Err(Refusal::Unreachable))?;
-        let wanted = BTreeSet::from_iter(objects.iter().filter_map(|key| {
-            let (bucket, id) = (key::bucket_of(key)?, key::partition(&now, key)?);
-            let may_be_last = now.have_peers_lost(id, own);
-            (may_be_last && now.later_removals(bucket) == 0).then_some(bucket)
-        }));
-        for &bucket in &wanted {
-            self.replica.catalog.revive_one(map.clone(), bucket).await?;
-        }
-        // The rounds of such members have passed over the bucket while it was removed.
-        if let Some(entry) = now.disk(own).filter(|_| !wanted.is_empty()) {
-            let mut marks = Vec::new();
-            for (partition, it) in now.partitions_of(entry) {
-                if now.have_peers_lost(partition, own) {
-                    let peers = it.seats.into_iter().filter(|&it| it != own);
-                    marks.extend(peers.map(|disk| Change::MarkBehind { disk, partition }));
-                }
-            }
-            follower.propose_each(marks).await.or(Err(Refusal::Unreachable))?;
-        }
-        Ok(wanted)
+        self.publish(kept).await
     }
 
     /// Settles those of `claims` that stand still for a while. To finish a write whose coordinator
@@ -335,21 +226,26 @@ impl Maintenance {
         }
     }
 
-    /// Drops `entries`, which are of buckets that `map` has as removed.
+    /// Drops `entries`, which `map` has as garbage.
     ///
     /// If the bucket came back without these tombstones, a member that missed a delete would undo it.
     /// So the removal must be ratified and saved, and in this disk's catalog in case that is lost too.
-    async fn drop_removed(&self, map: &Map, entries: Vec<(Key, Version)>) -> Result<(), Refusal> {
+    async fn drop_garbage(&self, map: &Map, entries: Vec<(Key, Version)>) -> Result<(), Refusal> {
         if !entries.is_empty() {
             self.replica.catalog.sync().await?;
             self.guard.secure(map.shape()).await?;
         }
         // The catalog may have known better.
         let map = self.node.map();
-        let entries = entries.into_iter().filter(|(key, _)| key::is_in_removed_bucket(&map, key));
+        let entries = entries.into_iter().filter(|(key, _)| key::is_garbage(&map, key));
         let forget = |(key, version)| self.replica.store.forget(key, version);
         Ok(try_join_all(entries.map(forget)).await.map(drop)?)
     }
+}
+
+/// Changes when there may be more to do about removed buckets.
+fn grounds_in(map: &Map) -> (usize, usize) {
+    (map.removed_buckets().len(), map.purged_buckets().len())
 }
 
 /// When the upload that is recorded at `key` is to be aborted, if a lifecycle rule says so.

@@ -77,7 +77,11 @@ impl Host {
 
     /// Has each member within reach copy what the others have, and names one that could not. A disk
     /// may have come back, or been handed a key, since its peers' last rounds.
-    async fn any_unmerged(&self, map: &Map, partitions: &[PartitionId]) -> Option<String> {
+    pub(super) async fn any_unmerged(
+        &self,
+        map: &Map,
+        partitions: &[PartitionId],
+    ) -> Option<String> {
         let mut by_disk = BTreeMap::<_, Vec<_>>::new();
         for &id in partitions {
             let disks = map.partition(id).into_iter().flat_map(|it| it.disks());

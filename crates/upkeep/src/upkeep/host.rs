@@ -1,15 +1,15 @@
 //! A whole node: its start, its background tasks and its stop.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use cairn_disk::Device;
 use cairn_map::{
-    BucketId, Change, DiskId, Epoch, Landmark, Level, Map, NodeId, Refusal, Undecodable, registry,
+    Change, DiskId, Epoch, Landmark, Level, Map, NodeId, Refusal, Undecodable, registry,
 };
 use cairn_store::Handle;
 use futures::FutureExt;
@@ -109,10 +109,6 @@ pub struct Host {
     pub(super) shortfall: Mutex<Option<String>>,
     /// By path, what this node's disks have been found to know of that the registry lacked.
     pub(super) seen_by_disks: Mutex<BTreeMap<String, Landmark>>,
-    /// The removed buckets of the map that this process started with.
-    pub(super) removed_at_start: BTreeSet<BucketId>,
-    /// Whether this process has found that it was restored with its memory.
-    pub(super) was_turned_back: AtomicBool,
     /// The stores of the disks that are closed until their peers have answered.
     pub waiting: Mutex<BTreeMap<DiskId, Handle>>,
     pub(super) copy_kib: Semaphore,
@@ -196,8 +192,6 @@ impl Host {
             ledger: Mutex::default(),
             shortfall: Mutex::default(),
             seen_by_disks: Mutex::default(),
-            removed_at_start: archived.removed_buckets().iter().copied().collect(),
-            was_turned_back: AtomicBool::default(),
             waiting: Mutex::default(),
             copy_kib: Semaphore::new(COPY_KIB),
             reach: Reach::new(),

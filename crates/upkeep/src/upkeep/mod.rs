@@ -21,6 +21,7 @@ mod reach;
 mod readiness;
 pub mod recovery;
 mod registry_machines;
+mod removed_buckets;
 pub mod report;
 pub mod usage;
 

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use cairn_map::{
-    Change, Disk, DiskId, Level, Loss, Map, NodeId, PartitionId, Presence, Refusal, placement,
+    BucketId, Change, Disk, DiskId, Level, Loss, Map, NodeId, PartitionId, Presence, Refusal,
+    placement,
 };
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use super::Host;
 use crate::message::{Question, Roster};
+use crate::replica::KeptBucket;
 use crate::{NodeReport, OperationError};
 
 /// An operator's command. Each only starts something, which the cluster then sees through.
@@ -59,6 +61,10 @@ pub enum Operation {
     StartMaintenance(Vec<NodeId>, Duration),
     /// Ends that early. A node that has been away for long enough is then given up.
     EndMaintenance(Vec<NodeId>),
+    /// Brings a removed bucket back, under another name and in doubt, with the values that are kept of it.
+    ReviveBucket(KeptBucket),
+    /// Has every disk erase those instead, even one that returns with more.
+    PurgeBucket(BucketId),
 }
 
 impl Host {
@@ -84,6 +90,8 @@ impl Host {
             Operation::TrustRegistry => self.trust_registry().await,
             Operation::SetNeverRestored(is_so) => self.set_never_restored(is_so).await,
             Operation::StartMaintenance(nodes, limit) => self.start_maintenance(nodes, limit).await,
+            Operation::ReviveBucket(kept) => self.revive_bucket(kept).await,
+            Operation::PurgeBucket(bucket) => self.purge_bucket(bucket).await,
             Operation::Scrub => self.ask_every_node(|| Question::Scrub).await,
             Operation::ForgetFutureDates => {
                 let last_s = self.node.time_of_day_ms().await / 1000;
@@ -215,6 +223,8 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
         | Operation::TrustRegistry
         | Operation::SetNeverRestored(_)
         | Operation::ForgetFutureDates
+        | Operation::ReviveBucket(_)
+        | Operation::PurgeBucket(_)
         | Operation::RebuildRegistry { .. } => Vec::new(),
     }
 }

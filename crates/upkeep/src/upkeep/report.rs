@@ -339,7 +339,6 @@ impl Host {
                 path = "turned-back",
                 "this machine has gone back to before its last report"
             );
-            self.was_turned_back.store(true, SeqCst);
             serving.iter().for_each(|disk| disk.turned_back.notify_one());
         }
         (!is_turned_back).then(|| (revision, Some(Arc::new(last))))

@@ -79,7 +79,7 @@ properties! {
     is_dated                [yes    -      -    -       -    -     -     -         yes     -    ]
 
     /// A value of it shows that its bucket is not empty. So it reopens a bucket that is being
-    /// removed, and may revive one that has been.
+    /// removed, and is kept if that has been.
     keeps_its_bucket        [yes    -      -    -       -    -     -     -         yes     -    ]
 
     /// If a version has no good copy, the value before it is kept under [`Kind::Salvage`], and

@@ -36,7 +36,7 @@ pub use last_copy::check_destructions;
 pub use level::PromisedLevel;
 pub use limits::Order;
 pub use locks::Locks;
-pub use removals::check_removals;
+pub use removals::{check_removals, may_have_overlooked};
 pub use stacks::{Line, Request, Sight, Stacks, model_id, model_version};
 pub use survivors::demand_settled_keys;
 pub use tags::Tags;

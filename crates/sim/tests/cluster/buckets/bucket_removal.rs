@@ -92,7 +92,7 @@ fn a_delete_does_not_revert_when_the_registry_is_rebuilt_without_its_buckets_rem
     });
 }
 
-/// Rounds pass over a removed bucket, so the floor can rise while C still has the deleted value.
+/// Rounds may pass over a removed bucket, so the floor can rise while C still has the deleted value.
 #[test]
 fn tombstones_of_a_removed_bucket_outlast_the_floor_until_the_removal_is_ratified() {
     holds(async |stage| {

@@ -15,7 +15,7 @@ use cairn_sim::cluster::machinery::{REGISTRY, trace};
 use cairn_sim::cluster::{Crash, Files, Value, ms, until, until_nothing};
 use futures::future::select;
 
-use super::returning_buckets::expect_export;
+use super::kept_values::{expect_revival, expect_salvaged};
 use crate::recovery::registry_runs::replace_unaware_members;
 use crate::stage::*;
 
@@ -628,13 +628,10 @@ async fn outdate_a_removal(stage: &Stage, twist: Twist) -> Result<(BucketId, Val
 async fn tell_of_an_outdated_removal(stage: &Stage, twist: Twist) -> Played {
     let (bucket, value) = outdate_a_removal(stage, twist).await?;
     stage.until_whole().await?;
-    expect_salvaged(stage, bucket, value).await
-}
-
-async fn expect_salvaged(stage: &Stage, bucket: BucketId, value: Value) -> Played {
-    let back = stage.map().bucket(bucket).cloned().ok_or(Violation("the bucket is gone".into()))?;
-    assert_eq!(stage.client(READER).in_bucket(back).get_salvaged(KEY).await, Ok(Some(value)));
-    Ok(())
+    match twist {
+        Twist::ReturnUnknown | Twist::RemovalRestored => expect_revival(stage, bucket, value).await,
+        _ => expect_salvaged(stage, bucket, value).await,
+    }
 }
 
 #[test]
@@ -653,7 +650,7 @@ fn a_bucket_that_has_come_back_takes_no_write_before_its_disks_have_noted_that()
 }
 
 #[test]
-fn a_later_backup_of_a_disk_does_not_remove_a_bucket_that_came_back_with_every_disk() {
+fn a_later_backup_of_a_disk_erases_nothing_of_a_bucket_that_came_back_with_every_disk() {
     holds(async |stage| tell_of_an_outdated_removal(&stage, Twist::ReturnUnknown).await);
 }
 
@@ -721,7 +718,15 @@ async fn put_between_two_restores(
         stage.order(Operation::AcceptSurvivors).await?;
     }
     stage.until_whole().await?;
-    expect_salvaged(stage, bucket.id, put.expect("all was well")).await
+    expect_kept_unless_back(stage, bucket.id, put.expect("all was well")).await
+}
+
+/// A rebuild may go on from a map that has never had the bucket as removed.
+async fn expect_kept_unless_back(stage: &Stage, bucket: BucketId, value: Value) -> Played {
+    match stage.map().bucket(bucket) {
+        Some(_) => expect_salvaged(stage, bucket, value).await,
+        None => expect_revival(stage, bucket, value).await,
+    }
 }
 
 fn holds_between_two_restores(see_the_closing: bool, later_epochs: usize, runs_on: bool) {
@@ -757,7 +762,6 @@ fn nor_does_that_if_the_disk_serves_through_both_restores() {
 /// The simulator cannot copy a process. Machines that hear nothing of a removal are in the state that
 /// they would be turned back to, so they stand in for those. Some may go `away` before the rest hear.
 pub async fn put_unaware_of_a_removal(stage: &Stage, away: &[NodeId]) -> (BucketId, Value) {
-    stage.buckets_may_return.set(true);
     let bucket = create(stage).await;
     let client = stage.client(READER).in_bucket(bucket.clone());
     client.delete(KEY).await.expect("all is well");
@@ -777,14 +781,8 @@ async fn put_into_a_removed_bucket(stage: &Stage, away: &[NodeId]) -> Played {
     expect_revival(stage, bucket, value).await
 }
 
-pub async fn expect_revival(stage: &Stage, bucket: BucketId, value: Value) -> Played {
-    sleep(stage.layout.config.sweep_every * 2).await;
-    stage.until_whole().await?;
-    expect_salvaged(stage, bucket, value).await
-}
-
 #[test]
-fn machines_that_are_turned_back_with_their_memory_revive_the_bucket_that_they_took_a_put_into() {
+fn machines_that_are_turned_back_with_their_memory_keep_a_put_into_a_removed_bucket() {
     holds(async |stage| put_into_a_removed_bucket(&stage, &[]).await);
 }
 
@@ -827,14 +825,11 @@ fn lose_two_copies_in_turn(are_wiped: bool) {
     holds(async move |stage| {
         let images = [A, B].map(|node| (node, stage.snapshot(node)));
         let (bucket, value) = put_unaware_of_a_removal(&stage, &[A]).await;
-        let unanswered = [(B, C), (C, B)].map(|(from, to)| stage.hold(from, [to], "LookUpAfter"));
         for (node, image) in images {
             stage.bring_back(node, if are_wiped { Default::default() } else { image });
             sleep(ms(1000)).await;
             stage.until_whole().await?;
         }
-        drop(unanswered);
-        sleep(stage.layout.config.quorum_timeout).await;
         expect_revival(&stage, bucket, value).await
     });
 }
@@ -875,7 +870,6 @@ fn restores_that_have_healed_do_not_let_a_missed_delete_undo_a_removal() {
     });
 }
 
-/// A disk that joins copies nothing of a removed bucket, so what it lacks says nothing.
 #[test]
 fn they_keep_that_put_if_one_of_them_is_replaced_while_it_is_away() {
     holds(async |stage| {
@@ -891,8 +885,7 @@ fn they_keep_that_put_if_one_of_them_is_replaced_while_it_is_away() {
 
 /// B loses its copy, and C never returns. A then looks like a member that has missed a delete.
 #[test]
-#[should_panic(expected = "all say: the last copy is swept away")]
-fn known_issue_the_third_sweeps_that_put_if_one_loses_its_copy_and_the_other_is_given_up() {
+fn the_third_keeps_that_put_if_one_loses_its_copy_and_the_other_is_given_up() {
     holds(async |stage| {
         let image = stage.snapshot(B);
         let name = key::object(&*create(&stage).await, KEY).expect("it is short");
@@ -972,26 +965,16 @@ async fn return_late_beside_a_lost_peer(stage: &Stage) -> Result<BucketId, Viola
 }
 
 #[test]
-fn what_a_disk_revives_after_a_long_absence_is_shown_to_nobody_and_can_be_removed_again() {
-    holds(async |stage| {
-        let bucket = return_late_beside_a_lost_peer(&stage).await?;
-        expect_only_errors_and_remove(&stage, bucket, C).await
-    });
-}
-
-#[test]
-#[should_panic(expected = "all say: its removal was undone")]
-fn known_issue_a_disk_that_was_long_away_brings_a_removed_bucket_back_if_a_peer_is_lost() {
+fn a_disk_that_was_long_away_brings_no_removed_bucket_back_if_a_peer_is_lost() {
     holds(async |stage| {
         let bucket = return_late_beside_a_lost_peer(&stage).await?;
         assert!(stage.map().bucket(bucket).is_none(), "its removal was undone");
-        Ok(())
+        until("its value has met the tombstone", || stage.kept_buckets().is_empty()).await
     });
 }
 
 #[test]
-#[should_panic(expected = "all say: a sound disk needs an operator")]
-fn known_issue_a_disk_that_was_long_away_and_missed_a_removal_must_be_replaced() {
+fn a_disk_that_was_long_away_and_missed_a_removal_serves_again() {
     holds_in_production(async |stage| {
         let (bucket, disk) = (create(&stage).await, stage.disk(C).id);
         put_into(&stage, &bucket).await;
@@ -1009,17 +992,19 @@ fn known_issue_a_disk_that_was_long_away_and_missed_a_removal_must_be_replaced()
 fn a_disk_that_was_long_away_brings_no_removed_bucket_back() {
     holds(async |stage| {
         let bucket = give_privileges(&stage).await;
-        let value = stage.client(WRITER).in_bucket(bucket.clone()).put(KEY, 100).await;
+        put_into(&stage, &bucket).await;
         stage.let_reports_pass().await;
         miss_a_removal(&stage, &bucket, 1 << 15).await;
         stage.machine(C).start();
-        stage.add_newcomer().await?;
-        expect_export(&stage, &bucket, value.expect("all was well")).await
+        stage.until_whole().await?;
+        sleep(stage.layout.config.sweep_every * 2).await;
+        assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
+        until("its value has met the tombstone", || stage.kept_buckets().is_empty()).await
     });
 }
 
-/// The bucket has come back with [`KEY`]. Its next removal outlasts a restart of the `reviver`.
-async fn expect_only_errors_and_remove(stage: &Stage, bucket: BucketId, reviver: NodeId) -> Played {
+/// The bucket has come back with [`KEY`]. Its next removal outlasts a restart of the `holder`.
+async fn expect_only_errors_and_remove(stage: &Stage, bucket: BucketId, holder: NodeId) -> Played {
     let back = stage.map().bucket(bucket).expect("it is back").clone();
     assert_eq!(find(stage, READER).await, Err(Error::NoSuchBucket));
     assert!(back.grants.is_empty() && !back.allows(None, Right::Read));
@@ -1032,37 +1017,10 @@ async fn expect_only_errors_and_remove(stage: &Stage, bucket: BucketId, reviver:
 
     client.delete(KEY).await.expect("all is well");
     client.remove_bucket().await.expect("it is empty");
-    stage.restart(reviver);
+    stage.restart(holder);
     stage.until_whole().await?;
     assert_eq!(stage.map().bucket(bucket), None, "its removal was undone");
     Ok(())
-}
-
-/// Nothing is restored. Only C has the value, as it missed the delete. But A might have it too.
-#[test]
-fn a_value_whose_delete_was_missed_is_kept_while_a_member_hangs_and_is_then_swept() {
-    holds(async |stage| {
-        let bucket = create(&stage).await;
-        put_into(&stage, &bucket).await;
-        stage.let_reports_pass().await;
-        let name = key::object(&bucket, KEY).expect("it is short");
-        let unanswered = stage.hold(C, [A], "LookUpAfter");
-        remove_without_c(&stage, &bucket).await?;
-        stage.until_caught(&unanswered, 1).await?;
-        let replica = stage.machine(C).replicas().remove(0);
-        let is_kept = async || {
-            let (replica, name) = (replica.clone(), name.clone());
-            let stat = stage.machine(C).perform(move |_| replica.store.stat(name)).await;
-            stat.expect("it runs").expect("its disk is well").is_some()
-        };
-        sleep(stage.layout.config.quorum_timeout * 2).await;
-        assert!(is_kept().await, "the sweep did not wait");
-        unanswered.release();
-        sleep(stage.layout.config.quorum_timeout + stage.layout.config.sweep_every * 2).await;
-        assert!(!is_kept().await, "it is never swept");
-        assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
-        Ok(())
-    });
 }
 
 /// As in [`put_into_a_removed_bucket`], but they have been declared lost and replaced since.
@@ -1104,7 +1062,6 @@ enum News {
 /// The registry is told of the move that C would have seen, and given the reports that all would have sent.
 /// The `losers` lose the put again before they hear of the removal.
 async fn put_after_a_move(stage: &Stage, losers: &[NodeId], news: News) -> Played {
-    stage.buckets_may_return.set(true);
     stage.client(WRITER).delete(KEY).await.expect("all is well");
     stage.add_newcomer().await?;
     stage.until_whole().await?;
@@ -1277,17 +1234,22 @@ fn a_member_that_was_cut_off_after_a_put_and_declared_lost_revives_no_bucket() {
 
 /// Nothing shows whether it missed a delete, or went back and took the put afterwards.
 #[test]
-fn a_lost_disk_keeps_its_object_of_a_removed_bucket_and_says_how_to_export_it() {
+fn a_lost_disk_hands_over_its_object_of_a_removed_bucket() {
     holds(async |stage| {
-        let name = key::object(&*create(&stage).await, KEY).expect("it is short");
-        let drive = stage.drive(&stage.disk(C));
-        remove_after_a_put_to_c(&stage, true).await?;
-        let host = stage.machine(C).host().expect("it runs");
-        let says_so =
-            || host.disks().into_iter().any(|it| it.1.to_string().contains("export them"));
-        until("it names the remedy", says_so).await?;
-        assert!(drive.contents().autopsy().stat(&name).is_some_and(|it| it.object.is_some()));
-        Ok(())
+        let bucket = create(&stage).await;
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        let value = client.put(KEY, 100).await.expect("all is well");
+        stage.let_reports_pass().await;
+        miss_a_removal(&stage, &bucket, 0).await;
+        stage.add_newcomer().await?;
+        stage.order(Operation::DeclareLost(vec![stage.disk(C).id])).await?;
+        stage.until_whole().await?;
+        let name = key::object(&bucket, KEY).expect("it is short");
+        let has_it =
+            |node| stage.drive(&stage.disk(node)).contents().autopsy().stat(&name).is_some();
+        until("the tombstones are dropped", || ![A, B, D].into_iter().any(has_it)).await?;
+        stage.machine(C).start();
+        expect_revival(&stage, bucket.id, value).await
     });
 }
 
@@ -1343,7 +1305,8 @@ fn a_member_that_was_only_cut_off_after_a_put_revives_no_bucket() {
         let replica = stage.machine(C).replicas().remove(0);
         let name = key::object(&bucket, KEY).expect("it is short");
         let stat = stage.machine(C).perform(move |_| replica.store.stat(name)).await;
-        assert_eq!(stat, Some(Ok(None)), "it is never swept");
+        let is_deleted = |it: Option<cairn_store::Stat>| it.is_none_or(|it| it.object.is_none());
+        assert_eq!(stat.map(|it| it.map(is_deleted)), Some(Ok(true)), "it is never deleted");
         assert_eq!(stage.map().bucket(bucket.id), None, "its removal was undone");
         Ok(())
     });
@@ -1383,15 +1346,13 @@ fn a_registry_from_after_a_rebuild_and_a_removal_does_not_erase_what_another_his
         [A, B, C].into_iter().for_each(|node| stage.restart(node));
         sleep(ms(10_000)).await;
         stage.operate(READER, Operation::AcceptSurvivors).await.ok();
-        stage.until_whole().await?;
-        expect_salvaged(&stage, bucket.id, value).await
+        expect_revival(&stage, bucket.id, value).await
     });
 }
 
 /// A runs through two restores and a rebuild, and is no member in the history that removed the bucket.
-/// It has begun to hand over when its revival is made.
 #[test]
-fn a_former_member_does_not_erase_the_object_that_it_has_just_revived_a_bucket_for() {
+fn a_former_member_does_not_erase_what_another_history_put_into_a_removed_bucket() {
     holds(async |stage| {
         let bucket = create(&stage).await;
         stage.add_newcomer().await?;
@@ -1415,16 +1376,11 @@ fn a_former_member_does_not_erase_the_object_that_it_has_just_revived_a_bucket_f
         stage.until_whole().await?;
         let value = client.put(KEY, 100).await.expect("all is well");
 
-        let revival = stage.hold_change(kept[0], "ReviveBucket");
         Backup { registry: State::default(), ..removed }.restore_but_for(&stage, &kept);
         after.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
         stage.machines().iter().for_each(|machine| machine.start());
         stage.order(REBUILD).await?;
-        stage.until_caught(&revival, 1).await?;
-        sleep(ms(3000)).await;
-        revival.release();
-        stage.until_whole().await?;
-        expect_salvaged(&stage, bucket.id, value).await
+        expect_revival(&stage, bucket.id, value).await
     });
 }
 
@@ -1530,7 +1486,7 @@ fn a_key_is_revoked_while_its_holder_keeps_changing_cors_rules() {
     });
 }
 
-/// Only C still has the value, and the others have dropped its tombstone with the bucket.
+/// Only C still has the value, and the others have dropped its tombstone in a purge.
 #[test]
 fn a_value_does_not_come_back_with_a_removed_bucket() {
     holds(async |stage| {
@@ -1541,6 +1497,7 @@ fn a_value_does_not_come_back_with_a_removed_bucket() {
         let client = stage.client(WRITER).in_bucket(bucket.clone());
         client.delete(KEY).await.expect("two members are well");
         client.remove_bucket().await.expect("it is empty");
+        stage.order(Operation::PurgeBucket(bucket.id)).await?;
         let key = key::object(&bucket, KEY).expect("it is short");
         let has_it =
             |node| stage.drive(&stage.disk(node)).contents().autopsy().stat(&key).is_some();

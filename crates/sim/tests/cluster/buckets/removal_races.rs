@@ -1,7 +1,7 @@
 //! Removing a bucket while a put into it is under way.
 
-use cairn_cluster::Error;
-use cairn_map::{BucketId, Change};
+use cairn_cluster::{Error, KeptBucket, Operation};
+use cairn_map::BucketId;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::ms;
@@ -84,15 +84,15 @@ fn a_removals_own_read_repair_of_a_failed_put_does_not_bring_the_bucket_back() {
 fn a_put_from_before_a_removal_writes_nothing_into_the_bucket_that_has_come_back() {
     for step in ["Reserve", "Commit"] {
         holds(async move |stage| {
-            stage.buckets_may_return.set(true);
             let bucket = create(&stage).await;
             let late = stage.hold(READER, [A, B, C], step);
             let direct = async {
                 stage.until_caught(&late, 2).await?;
                 assert_eq!(ask(&stage, WRITER, Request::Remove).await, Ok(()));
-                let (name, created_ms, grouping_depth) = (BUCKET.into(), 0, 0);
-                let revival = Change::ReviveBucket { bucket, name, created_ms, grouping_depth };
-                super::catalogs::propose(&stage, revival).await;
+                let (creation, grouping_depth, has_versions, partitions) = Default::default();
+                let kept =
+                    KeptBucket { id: bucket, creation, grouping_depth, has_versions, partitions };
+                stage.order(Operation::ReviveBucket(kept)).await?;
                 sleep(ms(500)).await;
                 late.release();
                 Played::Ok(())

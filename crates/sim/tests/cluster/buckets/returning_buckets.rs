@@ -8,10 +8,10 @@ use cairn_map::registry::State;
 use cairn_map::{Bucket, Change, Epoch};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::machinery::{Drive, trace};
 use cairn_sim::cluster::{Crash, Files, Machine, Value, ms, until, until_nothing};
 
-use super::catalogs::{expect_revival, propose, put_unaware_of_a_removal, stage_a_later_report};
+use super::catalogs::{propose, put_unaware_of_a_removal, stage_a_later_report};
+use super::kept_values::{expect_kept, expect_revival};
 use crate::recovery::forgotten_floors::{folders, go_back};
 use crate::stage::*;
 
@@ -103,7 +103,7 @@ fn a_removal_outlasts_a_rebuild(leaves: impl AsyncFn(&Stage) + Copy + Sync + 'st
         assert!(stage.map().bucket(bucket.id).is_none(), "its removal was undone");
         assert!(!stage.disk(C).is_lost());
         stage.machine(C).stop().await;
-        assert_eq!(has_it(), None, "it is never swept");
+        assert!(has_it().is_none_or(|it| it.object.is_none()), "it is never deleted");
         stage.machine(C).start();
         Ok(())
     });
@@ -120,7 +120,7 @@ fn a_rebuild_brings_no_bucket_back_that_was_removed_while_a_node_was_stopped() {
 }
 
 /// A and B stand in for machines that are restored with their memory, and C for one that was cut off.
-/// The rebuilt map has it as behind, so it takes the removal for sure.
+/// The rebuilt map has it as behind.
 #[test]
 fn a_put_into_a_removed_bucket_outlasts_a_rebuild_though_its_last_holder_was_away() {
     holds(async |stage| {
@@ -132,7 +132,6 @@ fn a_put_into_a_removed_bucket_outlasts_a_rebuild_though_its_last_holder_was_awa
         images.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
         stage.machine(C).start();
         stage.order(REBUILD).await?;
-        until("it is back", || stage.map().bucket(bucket).is_some()).await?;
         sleep(ms(5000)).await;
         stage.order(Operation::AcceptSurvivors).await?;
         expect_revival(&stage, bucket, value).await
@@ -171,12 +170,10 @@ fn a_restored_disk_catches_up_from_one_that_had_missed_a_delete_while_the_third_
 }
 
 #[test]
-#[should_panic(expected = "all say: it does not catch up")]
-fn known_issue_a_restored_disk_waits_for_the_third_if_its_source_has_missed_a_removal() {
+fn so_it_does_if_its_source_has_missed_a_removal_too() {
     holds(async |stage| catch_up_beside_a_missed_delete(stage, true).await);
 }
 
-/// A waits here by the same rule as above. If it caught up without B, nothing would show that both had lost the put.
 #[test]
 fn a_put_into_a_removed_bucket_is_kept_if_one_holder_is_restored_while_another_is_away() {
     holds(async |stage| {
@@ -187,33 +184,6 @@ fn a_put_into_a_removed_bucket_is_kept_if_one_holder_is_restored_while_another_i
         stage.bring_back(B, of_b);
         expect_revival(&stage, bucket, value).await
     });
-}
-
-/// The drives that their nodes keep for the objects of a removed bucket, and say so.
-fn retired_drives(stage: &Stage) -> Vec<Drive> {
-    let mut retired = Vec::new();
-    for machine in stage.machines() {
-        for (path, state) in machine.host().map(|it| it.disks()).unwrap_or_default() {
-            if state.to_string().contains("export them") {
-                retired.push(machine.drives().remove(Machine::slot(&path)));
-            }
-        }
-    }
-    retired
-}
-
-/// The removal stands, the cluster heals, and a drive that an operator is told to export has `value`.
-pub async fn expect_export(stage: &Stage, bucket: &Bucket, value: Value) -> Played {
-    let has_returned = || stage.map().bucket(bucket.id).is_some();
-    until("a disk is retired", || !retired_drives(stage).is_empty() || has_returned()).await?;
-    stage.until_whole().await?;
-    sleep(stage.layout.config.sweep_every * 2).await;
-    assert!(!has_returned(), "its removal was undone");
-    let name = key::object(bucket, KEY).expect("it is short");
-    let export = |it: &Drive| Some(it.contents().autopsy().read(&name)?.1);
-    let exported = retired_drives(stage).iter().find_map(export);
-    assert_eq!(exported, Some(value.bytes(0..value.size_bytes).to_vec()));
-    Ok(())
 }
 
 /// A's disk goes back to before a delete, a removal and a move, and so may its folder. A is left down.
@@ -228,6 +198,9 @@ async fn restore_past_a_move(
     let (image, files) = stage.back_up(A);
     client.delete(KEY).await.expect("all is well");
     client.remove_bucket().await.expect("it is empty");
+    let name = key::object(&bucket, KEY).expect("it is short");
+    let has_it = |node| stage.drive(&stage.disk(node)).contents().autopsy().stat(&name).is_some();
+    until("the tombstones are dropped", || ![A, B, C].into_iter().any(has_it)).await?;
     stage.add_newcomer().await?;
     stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
     until("D has the seat", || stage.holders(KEY).contains(&stage.disk(D).id)).await?;
@@ -240,28 +213,30 @@ async fn restore_past_a_move(
     Ok((bucket, value))
 }
 
-async fn start_a_and_expect_export(
+/// A serves again, and the object is kept.
+async fn start_a_and_expect_revival(
     stage: &Stage,
     (bucket, value): &(Arc<Bucket>, Value),
 ) -> Played {
+    let disk = stage.disk(A).id;
     stage.machine(A).start();
-    sleep(stage.layout.config.sweep_every * 2).await;
-    stage.add_newcomer().await?;
-    expect_export(stage, bucket, *value).await
+    expect_revival(stage, bucket.id, *value).await?;
+    assert!(!stage.map().seated(disk).is_lost(), "a sound disk needs an operator");
+    Ok(())
 }
 
 /// Not even a node that may format unasked erases the objects.
 #[test]
 fn one_old_disk_brings_no_removed_bucket_back_after_a_move() {
     holds(async |stage| {
-        start_a_and_expect_export(&stage, &restore_past_a_move(&stage, false).await?).await
+        start_a_and_expect_revival(&stage, &restore_past_a_move(&stage, false).await?).await
     });
 }
 
 #[test]
 fn one_old_machine_brings_no_removed_bucket_back_after_a_move() {
     holds_in_production(async |stage| {
-        start_a_and_expect_export(&stage, &restore_past_a_move(&stage, true).await?).await
+        start_a_and_expect_revival(&stage, &restore_past_a_move(&stage, true).await?).await
     });
 }
 
@@ -271,42 +246,27 @@ fn nor_does_it_if_a_fellow_member_is_away_when_it_opens() {
         let old = restore_past_a_move(&stage, true).await?;
         let apart = stage.cut(A, [B]);
         stage.machine(A).start();
-        until("it has decided", || {
-            trace::counted("peers-awaited") > 0 || stage.map().bucket(old.0.id).is_some()
-        })
-        .await?;
+        sleep(ms(10_000)).await;
         drop(apart);
-        start_a_and_expect_export(&stage, &old).await
+        start_a_and_expect_revival(&stage, &old).await
     });
 }
 
 #[test]
-fn nor_does_it_if_the_registry_is_rebuilt_before_it_is_replaced() {
+fn nor_does_it_if_the_registry_is_rebuilt_afterwards() {
     holds_in_production(async |stage| {
         let old = restore_past_a_move(&stage, false).await?;
-        start_a_and_expect_export(&stage, &old).await?;
+        stage.machine(A).start();
+        expect_kept(&stage, old.0.id).await?;
         stage.registry.restore(State::default());
         stage.restart(A);
         stage.order(REBUILD).await?;
-        expect_export(&stage, &old.0, old.1).await
-    });
-}
-
-#[test]
-fn that_disk_can_be_replaced() {
-    holds_in_production(async |stage| {
-        start_a_and_expect_export(&stage, &restore_past_a_move(&stage, true).await?).await?;
-        until("it serves again", || {
-            stage.machine(A).offer_drives();
-            !stage.machine(A).replicas().is_empty()
-        })
-        .await
+        expect_revival(&stage, old.0.id, old.1).await
     });
 }
 
 /// Makes a bucket with one object, and then adds the newcomer.
-async fn bucket_that_may_return(stage: &Stage) -> Result<Arc<Bucket>, Violation> {
-    stage.buckets_may_return.set(true);
+async fn bucket_with_an_object(stage: &Stage) -> Result<Arc<Bucket>, Violation> {
     let bucket = stage.client(WRITER).find_or_create_bucket("albums").await.expect("all is well");
     stage.client(WRITER).in_bucket(bucket.clone()).put(KEY, 100).await.expect("all is well");
     stage.add_newcomer().await.map(|()| bucket)
@@ -315,10 +275,9 @@ async fn bucket_that_may_return(stage: &Stage) -> Result<Arc<Bucket>, Violation>
 /// A has missed the delete and the removal, and its reports say that it has gone back since. It looks just
 /// like a machine with the last copy of a put that came after the removal.
 #[test]
-#[should_panic(expected = "all say: its removal was undone")]
-fn known_issue_a_machine_that_is_restored_with_its_memory_brings_a_removed_bucket_back() {
+fn a_machine_that_is_restored_with_its_memory_brings_no_removed_bucket_back() {
     holds(async |stage| {
-        let bucket = bucket_that_may_return(&stage).await?;
+        let bucket = bucket_with_an_object(&stage).await?;
         let client = stage.client(WRITER).in_bucket(bucket.clone());
         stage.until_whole().await?;
         stage.let_reports_pass().await;
@@ -338,10 +297,9 @@ fn known_issue_a_machine_that_is_restored_with_its_memory_brings_a_removed_bucke
 
 /// Nothing is restored. A's drive is out of sight while the bucket is removed, and then B's is too.
 #[test]
-#[should_panic(expected = "all say: its removal was undone")]
-fn known_issue_a_disk_that_is_needed_back_after_it_seemed_blank_brings_a_removed_bucket_back() {
+fn a_disk_that_is_needed_back_after_it_seemed_blank_brings_no_removed_bucket_back() {
     holds_in_production(async |stage| {
-        let bucket = bucket_that_may_return(&stage).await?;
+        let bucket = bucket_with_an_object(&stage).await?;
         let client = stage.client(WRITER).in_bucket(bucket.clone());
         stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
         until("D has the seat", || stage.holders(KEY).contains(&stage.disk(D).id)).await?;

@@ -427,7 +427,7 @@ async fn return_after_a_blank_clone(stage: Stage) -> Played {
 }
 
 #[test]
-fn a_disk_that_was_taken_for_blank_stays_lost_if_it_has_objects_of_a_removed_bucket() {
+fn a_disk_that_was_taken_for_blank_is_taken_back_and_brings_no_removed_bucket_along() {
     holds_in_production(async |stage| {
         let (writer, disk) = (stage.client(WRITER), stage.disk(A).id);
         let bucket = writer.find_or_create_bucket("albums").await.expect("all is well");
@@ -442,8 +442,10 @@ fn a_disk_that_was_taken_for_blank_stays_lost_if_it_has_objects_of_a_removed_buc
         stage.machine(A).start();
         clone.kill();
         sleep(ms(10_000)).await;
-        assert!(is_lost() && stage.map().bucket(bucket.id).is_none(), "it was taken back");
-        stage.add_newcomer().await
+        assert!(!is_lost(), "a sound disk needs an operator");
+        stage.until_whole().await?;
+        assert!(stage.map().bucket(bucket.id).is_none(), "its removal was undone");
+        Ok(())
     });
 }
 

@@ -51,8 +51,12 @@ fn but_not_if_the_nodes_erase_theirs() {
 }
 
 #[test]
-fn a_bucket_that_comes_back_for_no_cause_is_caught() {
-    is_caught("went back on the removal of albums", async |stage, plants| {
+fn a_bucket_that_comes_back_unasked_is_caught_even_after_a_restore() {
+    is_caught("nobody had asked for ReviveBucket", async |stage, plants| {
+        stage.let_reports_pass().await;
+        stage.registry.restore(Default::default());
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
         let writer = stage.client(WRITER);
         let bucket = writer.find_or_create_bucket("albums").await.expect("all is well");
         writer.in_bucket(bucket.clone()).remove_bucket().await.expect("it is empty");
@@ -63,5 +67,24 @@ fn a_bucket_that_comes_back_for_no_cause_is_caught() {
             stage.machine(WRITER).perform(async |it| it.node().propose(change).await.is_ok()).await;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn a_value_of_a_removed_bucket_that_is_erased_unasked_is_caught() {
+    is_caught("which the members lack", async |stage, plants| {
+        let (bucket, _) = crate::buckets::catalogs::put_unaware_of_a_removal(&stage, &[]).await;
+        crate::buckets::kept_values::expect_kept(&stage, bucket).await?;
+        for node in [A, B, C].into_iter().filter(|_| plants) {
+            let machine = stage.machine(node);
+            let replica = machine.replicas().remove(0);
+            let erase = machine.perform(async move |_| {
+                let page = replica.store.scan(cairn_cluster::key::bucket_start(bucket), None, 1);
+                let (key, stat) = page.await.expect("it is sound").entries.remove(0);
+                replica.store.forget(key, stat.version).await.is_ok()
+            });
+            assert_eq!(erase.await, Some(true));
+        }
+        if plants { Ok(()) } else { stage.revive(bucket).await }
     });
 }

@@ -12,6 +12,7 @@ use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Layout, Value, World, ms, script, until, until_nothing};
 
+use crate::buckets::kept_values::{expect_kept, expect_revival};
 use crate::stage::*;
 
 const MEMBERS: [NodeId; 3] = [A, B, C];
@@ -42,8 +43,11 @@ async fn accept_once_nothing_else_is_wrong(stage: &Stage) -> Played {
 
 fn holders_of_the_object(stage: &Stage, bucket: &Bucket) -> usize {
     let key = key::object(bucket, KEY).expect("it is short");
-    let stat = |node| stage.machine(node).drives()[0].contents().autopsy().stat(&key);
-    MEMBERS.into_iter().filter_map(stat).filter(|it| it.object.is_some()).count()
+    let drives = stage.machines().into_iter().flat_map(|it| it.drives());
+    drives
+        .filter_map(|it| it.contents().autopsy().stat(&key))
+        .filter(|it| it.object.is_some())
+        .count()
 }
 
 /// Gives the bucket, the value that it held, and a backup from that time.
@@ -68,7 +72,7 @@ async fn remove_a_bucket(stage: &Stage) -> Result<(Arc<Bucket>, Value, [Image; 3
 }
 
 #[test]
-fn a_bucket_that_was_removed_since_the_backup_comes_back_under_another_name() {
+fn a_bucket_that_was_removed_since_the_backup_can_be_revived_under_another_name() {
     holds(async |stage| {
         let (bucket, value, backup) = remove_a_bucket(&stage).await?;
         restore(&stage, backup).await;
@@ -76,6 +80,8 @@ fn a_bucket_that_was_removed_since_the_backup_comes_back_under_another_name() {
         stage.order(Operation::AcceptSurvivors).await?;
         sleep(ms(3000)).await;
         assert_eq!(holders_of_the_object(&stage, &bucket), 3);
+        expect_kept(&stage, bucket.id).await?;
+        stage.revive(bucket.id).await?;
 
         let back = stage.map().bucket(bucket.id).expect("it is back").clone();
         assert!(back.name.starts_with("albums-recovered-") && back.in_doubt);
@@ -86,6 +92,12 @@ fn a_bucket_that_was_removed_since_the_backup_comes_back_under_another_name() {
     });
 }
 
+async fn purge_and_expect_nothing(stage: &Stage, bucket: &Bucket) -> Played {
+    stage.order(Operation::PurgeBucket(bucket.id)).await?;
+    stage.put().await?;
+    until("its keys are swept", || holders_of_the_object(stage, bucket) == 0).await
+}
+
 #[test]
 fn it_stays_removed_if_a_member_was_not_restored() {
     holds(async |stage| {
@@ -93,15 +105,17 @@ fn it_stays_removed_if_a_member_was_not_restored() {
         stage.until_whole().await?;
         stage.bring_back(A, a);
         stage.bring_back(B, b);
-        until("its keys are swept", || holders_of_the_object(&stage, &bucket) == 0).await?;
+        until("both are old", || [A, B].iter().all(|&it| stage.disk(it).rolled_back_at.0 > 0))
+            .await?;
+        stage.until_whole().await?;
         assert!(stage.map().removed_buckets().contains(&bucket.id));
-        Ok(())
+        purge_and_expect_nothing(&stage, &bucket).await
     });
 }
 
 /// C has missed a later put, so the partition is in doubt. But it settled the floor without the value.
 #[test]
-fn a_value_that_was_deleted_below_the_floor_does_not_come_back_with_its_bucket() {
+fn a_value_that_was_deleted_below_the_floor_does_not_bring_its_bucket_back_in_a_doubt() {
     holds(async |stage| {
         let (bucket, _, [a, b, _]) = remove_a_bucket(&stage).await?;
         stage.until_whole().await?;
@@ -117,8 +131,8 @@ fn a_value_that_was_deleted_below_the_floor_does_not_come_back_with_its_bucket()
         until("it is in doubt", || stage.map().doubted().count() == 1).await?;
         accept_once_nothing_else_is_wrong(&stage).await?;
         sleep(ms(3000)).await;
-        assert_eq!(holders_of_the_object(&stage, &bucket), 0, "the deleted value is back");
-        Ok(())
+        assert!(stage.map().bucket(bucket.id).is_none(), "the deleted value is back");
+        purge_and_expect_nothing(&stage, &bucket).await
     });
 }
 
@@ -285,7 +299,7 @@ fn three_nodes_heal_when_two_have_started_once_on_blank_drives() {
 
 /// The disks that have the seats now are not in the backup, and their loss is the last on record.
 #[test]
-fn a_removed_bucket_comes_back_though_all_its_seats_have_moved_since_the_backup() {
+fn a_removed_bucket_can_be_revived_though_all_its_seats_have_moved_since_the_backup() {
     holds(async |stage| {
         let (bucket, value, backup) = remove_a_bucket(&stage).await?;
         let old = stage.holders(KEY);
@@ -305,15 +319,12 @@ fn a_removed_bucket_comes_back_though_all_its_seats_have_moved_since_the_backup(
         // After the second, two empty disks take the seats, and answer that they have nothing.
         for hold in late {
             sleep(ms(3000)).await;
-            assert_eq!(holders_of_the_object(&stage, &bucket), 3);
+            assert!(holders_of_the_object(&stage, &bucket) >= 2, "it is erased");
             drop(hold);
         }
-        until("it is back", || stage.map().bucket(bucket.id).is_some()).await?;
         until("it is in doubt", || stage.map().doubted().count() == 1).await?;
         accept_once_nothing_else_is_wrong(&stage).await?;
-        let back = stage.map().bucket(bucket.id).expect("it is back").clone();
-        assert_eq!(stage.client(READER).in_bucket(back).get_salvaged(KEY).await, Ok(Some(value)));
-        Ok(())
+        expect_revival(&stage, bucket.id, value).await
     });
 }
 
@@ -380,7 +391,7 @@ fn a_bucket_that_comes_back_with_a_half_done_delete_can_be_emptied_after_a_rebui
         restore(&stage, backup).await;
         until("it is in doubt", || stage.map().doubted().count() == 1).await?;
         accept_once_nothing_else_is_wrong(&stage).await?;
-        assert!(stage.map().bucket(bucket.id).is_some_and(|it| it.in_doubt));
+        stage.revive(bucket.id).await?;
         until_nothing(async || Some(client.delete_version(KEY, id).await.err()?.to_string())).await
     });
 }

@@ -676,16 +676,15 @@ fn known_issue_a_restored_registry_is_believed_if_an_operator_says_that_it_was_n
 
 /// A then looks like a member that has missed a delete.
 #[test]
-#[should_panic(expected = "all say: the last copy is swept away")]
-fn known_issue_a_bucket_that_is_removed_after_that_word_takes_its_hidden_objects_along() {
+fn a_bucket_that_is_removed_after_that_word_leaves_its_hidden_objects_to_an_operator() {
     // The false word itself leaves two members unmarked that lack the put.
     let adjust = |it: &mut cairn_sim::cluster::Layout| it.checks_marks = false;
     holds_with(adjust, async |stage| {
         let bucket = stage.client(WRITER).find_or_create_bucket("albums").await.expect("it is new");
         let name = cairn_cluster::key::object(&bucket, KEY).expect("it is short");
         let backup = Backup::with_drives_of(&stage, &[B, C]).await;
-        let client = stage.client(WRITER).in_bucket(bucket);
-        client.put(KEY, 100).await.expect("all is well");
+        let client = stage.client(WRITER).in_bucket(bucket.clone());
+        let value = client.put(KEY, 100).await.expect("all is well");
         stage.let_reports_pass().await;
         let drive = stage.drive(&stage.disk(A));
         let is_on_a = || drive.contents().autopsy().stat(&name).is_some();
@@ -700,7 +699,8 @@ fn known_issue_a_bucket_that_is_removed_after_that_word_takes_its_hidden_objects
         sleep(stage.layout.config.sweep_every * 4).await;
         stage.machine(A).stop().await;
         assert!(is_on_a(), "the last copy is swept away");
-        Ok(())
+        stage.machine(A).start();
+        crate::buckets::kept_values::expect_revival(&stage, bucket.id, value).await
     });
 }
 

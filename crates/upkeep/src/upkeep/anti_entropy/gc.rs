@@ -118,7 +118,7 @@ impl Host {
         let mut newest = Some(self.upkeep.first_listing_writes.max(1)).filter(is_a_part);
         let mut are_floors_noted = false;
         while let Some(start) = from {
-            // A floor rests on the shape too, since rounds pass over the keys of removed buckets.
+            // A floor rests on the shape too, since rounds may pass over the keys of removed buckets.
             disk.replica.catalog.sync().await.ok()?;
             self.guard.secure(map.shape()).await.ok()?;
             self.guard.archive_through(map.epoch()).await.ok()?;
@@ -143,10 +143,6 @@ impl Host {
             let mut vouched_for: BTreeSet<_> = asked_about.collect();
             tracing::debug!(asking = disk.id().0, "handing over a page");
             let mut released = hand_over.release(leftovers).await;
-            // A machine that was restored with its memory revives the bucket when the disk next opens.
-            if released.iter().any(|(key, stat)| key::may_revive_its_bucket(&map, key, stat)) {
-                self.confirm_last_report().await?;
-            }
 
             // This goes for the values that stay, too. The member whose word kept one here may have
             // been rolled back itself, and have brought the same value back.
@@ -161,9 +157,11 @@ impl Host {
             // disk have joined again. Whatever it took in since shows under a map that says so.
             let latest = self.node.map();
             let now = latest.disk(disk.id())?;
-            // The catalog may have revived a bucket whose keys were judged as garbage.
+            // A bucket may have been revived whose keys were judged as garbage.
             let is_revived = |(key, _): &(Key, Stat)| {
-                key::is_in_removed_bucket(&map, key) && !key::is_in_removed_bucket(&latest, key)
+                key::is_in_removed_bucket(&map, key)
+                    && (!key::is_in_removed_bucket(&latest, key)
+                        || key::is_kept(&latest, key) && !key::is_kept(&map, key))
             };
             if latest.partition_count() != map.partition_count() || released.iter().any(is_revived)
             {

@@ -21,7 +21,6 @@ pub mod listing;
 mod partial_writes;
 mod pull;
 mod recent;
-mod removed;
 mod round;
 pub mod seal;
 mod search;

@@ -82,8 +82,6 @@ impl Host {
         let job = self.node.disk_job("anti-entropy", disk.id(), "peers");
         let (map, wanted) =
             (self.follower().refresh().await.ok()?, BTreeSet::from_iter(partitions));
-        // The merges that are under way pass over a bucket that is revived now, so all start again.
-        (disk.replica.catalog.revive().await == Ok(false)).then_some(())?;
         let is_up = |peer| map.seated(peer).presence == Presence::Up;
         (self.gather(&job, disk, &map, wanted.clone(), is_up).await? == wanted).then_some(())
     }

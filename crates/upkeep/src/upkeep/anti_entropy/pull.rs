@@ -99,7 +99,7 @@ impl Replacement {
 impl Pull<'_> {
     pub async fn lacks(&self, key: &Key, theirs: &Stat) -> Option<bool> {
         let horizon = self.map.partition(self.table.partition_of(key)?)?.horizon;
-        if !counts(theirs, horizon) || key::is_in_removed_bucket(&self.host.node.map(), key) {
+        if !counts(theirs, horizon) || key::is_garbage(&self.host.node.map(), key) {
             return Some(false);
         }
         let ours = self.disk.replica.store.stat(key.clone()).await.ok()?;
@@ -175,7 +175,8 @@ impl Pull<'_> {
         futures::stream::iter(rest).for_each_concurrent(at_once, in_turn).await;
     }
 
-    /// Afterwards the disk has `stat` or better, or its partition is among the `shortfalls`.
+    /// Afterwards the disk has `stat` or better, or its partition is among the `shortfalls`, or its bucket
+    /// has been removed.
     async fn bring(&self, key: &Key, stat: &Stat, shortfalls: &Mutex<Shortfalls>) {
         let Some(partition) = self.table.partition_of(key) else { return };
         // Once the source has stopped answering, each further key would cost a timeout.
@@ -188,6 +189,14 @@ impl Pull<'_> {
             && self.lacks(key, stat).await != Some(false)
         {
             tracing::debug!("cannot copy {key:?} from {}: {refusal:?}", self.source);
+            // No vote or floor says anything of a removed bucket, so none waits for one. Its holder
+            // offers it again, and forgets it only by a hand-over.
+            if key::is_in_removed_bucket(&self.host.node.map(), key)
+                && (refusal != Refusal::Unreachable
+                    || (!self.has_stopped() && self.source_serves().await))
+            {
+                return;
+            }
             self.job.fail(format_args!("cannot copy {key:?} from {}: {refusal}", self.source));
             let is_unanswered = refusal == Refusal::Unreachable;
             shortfalls.lock().insert(partition, refusal);

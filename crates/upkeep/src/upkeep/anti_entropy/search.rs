@@ -147,7 +147,6 @@ impl Pull<'_> {
         for page in entries.chunks(PAGE_ENTRIES) {
             for (key, theirs) in page {
                 tracing::trace!(path = "round-lookup");
-                self.vet_if_removed(key, theirs).await?;
                 if self.lacks(key, theirs).await? {
                     difference.lacking += 1;
                     difference.newer.push((key.clone(), *theirs));

@@ -45,12 +45,7 @@ impl DiskOpener<'_> {
     ) -> Result<Pass, OpenFailure> {
         let host = self.host;
         host.update_slot(&self.spec.path, |slot| _ = slot.handing_over.get_or_insert(Pending::All));
-        let catalog = Catalog::new(host.node.clone(), store.clone());
-        match disk == label {
-            true => catalog.recall_from_lost().await?,
-            false => catalog.recall().await?,
-        };
-        catalog.revive().await?;
+        Catalog::new(host.node.clone(), store.clone()).recall().await?;
         let map = host.node.map();
         if map.is_unheard(&host.name) {
             let nodes = known_nodes::read(store).await?;
@@ -76,11 +71,6 @@ impl DiskOpener<'_> {
         };
         let image = (label, if map.has_had_doubts() { digest_of_objects(store).await? } else { 0 });
         hand_over.image = Some((image, heard));
-        catalog.revive_given_up(image, heard).await?;
-        // This pass would take the objects of a bucket that any disk has revived since for garbage.
-        if !map.removed_buckets().is_subset(host.node.map().removed_buckets()) {
-            return Err(OpenFailure::Kept(disk));
-        }
         // With part of its index gone, what it lacks shows nothing.
         if store.lost_leaves()? == 0 {
             let notes = FloorNotes::new(host.node.clone(), store.clone());

@@ -4,7 +4,6 @@ mod decision;
 mod judge;
 mod last_copies;
 mod misplaced;
-mod removed_buckets;
 pub mod replace;
 pub mod start;
 mod unwritable;
@@ -22,7 +21,7 @@ use super::kept::Pass;
 use super::watchdog::Watchdog;
 use super::{DiskSpec, Format, label};
 use crate::follower::ProposeError;
-use crate::recovery::{Catalog, FloorNotes, Stamp};
+use crate::recovery::{FloorNotes, Stamp};
 use crate::upkeep::Host;
 
 /// Ids start from one, so this is a member of nothing.
@@ -318,7 +317,7 @@ impl<'a> DiskOpener<'a> {
             self.await_being_alone().await?;
         }
         self.host.insist(Change::LoseDisk { disk, loss: Loss::Failed }).await.ok();
-        let mut reason = match self.host.node.map().disk(disk).map(|it| it.presence) {
+        let reason = match self.host.node.map().disk(disk).map(|it| it.presence) {
             Some(Presence::Lost(loss)) => {
                 format!("{disk} is lost ({loss}), and has handed over; remove or replace it")
             }
@@ -327,14 +326,6 @@ impl<'a> DiskOpener<'a> {
         // The members may be waiting for the disk that was here since, and this one for them.
         self.lose_displaced(Loss::Blank).await?;
         let remains = Remains::HandedOver(self.hand_over(disk, disk, store).await?);
-        // No count is kept for a lost disk, so nothing shows whether it has gone back.
-        if Catalog::new(self.host.node.clone(), store.clone()).has_removed_objects().await? {
-            reason += ". It has objects of a removed bucket. They were deleted, unless etcd or a \
-                       machine was restored: in that case export them first with `cairn check-disk`";
-            if self.leave < Format::Anything {
-                return Err(OpenFailure::Lasting(reason));
-            }
-        }
         Ok(Unusable { remains, loss: Loss::Blank, needs: Format::Anything, reason })
     }
 

@@ -22,12 +22,10 @@ pub enum Role {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Bucket {
     Exists,
-    /// And this entry cannot bring it back.
+    /// And this entry is garbage, or a tombstone.
     IsRemoved,
-    /// It is removed, and this entry would bring it back if the partition lost its later writes.
-    MayBeRevived,
-    /// The partition has lost those.
-    IsRevived,
+    /// It is removed, and this entry is a value. Only a tombstone shows that to have been deleted.
+    IsKept,
 }
 
 /// What the map says about an entry.
@@ -36,8 +34,6 @@ pub struct Standing {
     pub role: Role,
     pub bucket: Bucket,
     pub is_below_floor: bool,
-    /// Otherwise the members that have settled the floor [may have left](super::HandOver::believe).
-    pub is_floor_since_rebuild: bool,
     /// Whether it is a value, or a tombstone above the horizon.
     pub counts: bool,
     pub is_lost_delete: bool,
@@ -65,16 +61,13 @@ pub(super) fn at_a_glance(standing: &Standing, ours: Stat, theirs: &[Option<Stat
     let unless_unsure = |is_sure, glance| if is_sure { glance } else { Glance::Unsure };
     let is_alive = any(&|it| it.version == ours.version);
     let is_on_two = holders(theirs, ours.version) >= QUORUM;
-    let is_garbage = bucket != Bucket::Exists || !standing.counts;
+    let is_deleted = any(&|it| it.object.is_none() && it.version > ours.version);
     match (role, bucket) {
         // No member takes it, so it must not wait for one: their round may be waiting for it.
         (Role::Former, Bucket::IsRemoved) => Glance::MayGo,
-        // Its bucket may come back after this pass, and a round would then spread it.
-        (Role::MemberPastFloor, Bucket::MayBeRevived | Bucket::IsRevived)
-            if is_below_floor && standing.is_floor_since_rebuild =>
-        {
-            unless_unsure(!theirs.is_empty(), if is_alive { Glance::Stays } else { Glance::MayGo })
-        }
+        (Role::Former | Role::MemberPastFloor, Bucket::IsKept) if is_deleted => Glance::MayGo,
+        (Role::Former, Bucket::IsKept) => Glance::Unsure,
+        (Role::Member | Role::MemberPastFloor, Bucket::IsRemoved | Bucket::IsKept) => Glance::Stays,
         (Role::Former, Bucket::Exists)
             if standing.is_lost_delete
                 && any(&|it| it.object.is_some() && it.version < ours.version) =>
@@ -84,10 +77,10 @@ pub(super) fn at_a_glance(standing: &Standing, ours: Stat, theirs: &[Option<Stat
         // Garbage counts again if the members turn out to have been rolled back. So one of them keeps
         // it until it has caught up, and any other disk until they have answered, and not only those
         // that have lost their writes.
-        (Role::Member | Role::MemberPastFloor, _) if is_garbage => Glance::Stays,
-        (Role::Former, _) if is_garbage => {
+        (Role::Member | Role::MemberPastFloor, _) if !standing.counts => Glance::Stays,
+        (Role::Former, _) if !standing.counts => {
             let have_answered = theirs.len() >= QUORUM.max(standing.members_to_refill + 1);
-            unless_unsure(have_answered && bucket != Bucket::IsRevived, Glance::MayGo)
+            unless_unsure(have_answered, Glance::MayGo)
         }
         (Role::Member | Role::MemberPastFloor, _) if !is_below_floor => {
             let is_known =
@@ -209,7 +202,7 @@ pub(super) fn is_later_conditional(version: Version, earlier: Version) -> bool {
 mod tests {
     use cairn_store::{Birth, ObjectStat};
 
-    use super::Bucket::{IsRemoved, IsRevived, MayBeRevived};
+    use super::Bucket::{IsKept, IsRemoved};
     use super::Glance::{MayGo, Stays, Unsure};
     use super::Role::{Former, Member, MemberPastFloor};
     use super::*;
@@ -242,7 +235,6 @@ mod tests {
             role,
             bucket: Bucket::Exists,
             is_below_floor: false,
-            is_floor_since_rebuild: true,
             counts: true,
             is_lost_delete: false,
             members_to_refill: 0,
@@ -263,8 +255,6 @@ mod tests {
         let removed = |bucket, role| Standing { bucket, ..old(role) };
         let refilling = Standing { members_to_refill: 2, ..expired(Former) };
         let lost_delete = Standing { is_lost_delete: true, ..expired(Former) };
-        let rebuilt =
-            Standing { is_floor_since_rebuild: false, ..removed(MayBeRevived, MemberPastFloor) };
         let unvetted = Standing { is_vetted: false, ..young(Member) };
         let table: &[(Standing, Stat, &[Option<Stat>], Glance)] = &[
             // A disk that has left.
@@ -280,9 +270,10 @@ mod tests {
             (lost_delete, delete, &[None, older], Unsure),
             (lost_delete, delete, &[None, newer], MayGo),
             (removed(IsRemoved, Former), delete, &[], MayGo),
-            (removed(MayBeRevived, Former), ours, &[None], Unsure),
-            (removed(MayBeRevived, Former), ours, &[None, None], MayGo),
-            (removed(IsRevived, Former), ours, &[None, None, None], Unsure),
+            (removed(IsKept, Former), ours, &[None, None, None], Unsure),
+            (removed(IsKept, Former), ours, &[same, same, same], Unsure),
+            (removed(IsKept, Former), ours, &[None, Some(tombstone(4))], Unsure),
+            (removed(IsKept, Former), ours, &[None, Some(tombstone(6))], MayGo),
             // A member, above the floor.
             (young(Member), ours, &[same], Stays),
             (young(MemberPastFloor), ours, &[None, newer], Stays),
@@ -297,11 +288,10 @@ mod tests {
             (old(MemberPastFloor), ours, &[None, None], Unsure),
             (expired(MemberPastFloor), delete, &[None, None], Stays),
             (removed(IsRemoved, MemberPastFloor), delete, &[None, None], Stays),
-            (removed(MayBeRevived, Member), ours, &[None, None], Stays),
-            (removed(MayBeRevived, MemberPastFloor), ours, &[], Unsure),
-            (removed(MayBeRevived, MemberPastFloor), ours, &[None], MayGo),
-            (removed(IsRevived, MemberPastFloor), ours, &[None, same], Stays),
-            (rebuilt, ours, &[None], Stays),
+            (removed(IsKept, Member), ours, &[None, None], Stays),
+            (removed(IsKept, MemberPastFloor), ours, &[None, None], Stays),
+            (removed(IsKept, MemberPastFloor), ours, &[None, newer], Stays),
+            (removed(IsKept, MemberPastFloor), ours, &[None, Some(tombstone(6))], MayGo),
         ];
         for (standing, ours, theirs, expected) in table {
             assert_eq!(at_a_glance(standing, *ours, theirs), *expected, "{standing:?} {theirs:?}");

@@ -30,15 +30,13 @@ impl HandOver<'_> {
         };
         let bucket = match key::is_in_removed_bucket(map, key) {
             false => Bucket::Exists,
-            true if key::revives_its_bucket(map, key, stat) => Bucket::IsRevived,
-            true if key::may_revive_its_bucket(map, key, stat) => Bucket::MayBeRevived,
+            true if key::is_kept(map, key) && stat.object.is_some() => Bucket::IsKept,
             true => Bucket::IsRemoved,
         };
         Some(Standing {
             role,
             bucket,
             is_below_floor: is_below(stat.version, floor),
-            is_floor_since_rebuild: floor >= map.rebuilt_at(),
             counts: counts(stat, horizon),
             is_lost_delete: self.is_lost_delete(map, id, key, *stat),
             members_to_refill: map.members_to_refill(id),
@@ -133,8 +131,8 @@ impl HandOver<'_> {
     /// Whether an object that a settled member lacks below the floor may be one of those, and nothing
     /// shows that it has been deleted or replaced since. Tags that were kept apart go with it.
     ///
-    /// So is an object that may have [revived its bucket](crate::recovery::Catalog::revive_reseated) after
-    /// a move. Floors rose without a look at it while the bucket was removed.
+    /// So is an object of a revived bucket, if it is from before a move. Floors may have risen without a
+    /// look at it while the bucket was removed.
     pub(super) async fn may_have_been_given_up(
         &self,
         route: &Route,

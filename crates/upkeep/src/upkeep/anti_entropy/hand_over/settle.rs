@@ -54,10 +54,14 @@ impl HandOver<'_> {
         let route = Route::of(&map, key).filter(|it| !self.unfinished.contains(&it.partition));
         let route = route.ok_or(Refusal::Unreachable)?;
         let id = route.partition;
-        // No member answers a fenced call about it, so the next pass must look it up again.
-        if self.is_in(id) && key::is_in_removed_bucket(&map, key) {
-            return Err(Refusal::Unreachable);
-        }
+        let route = match route.is_bucket_removed {
+            false => route,
+            true if key::is_kept(&map, key) && stat.object.is_some() && !self.is_in(id) => {
+                route.for_kept_value()
+            }
+            // The next pass settles it at a glance.
+            true => return Err(Refusal::Unreachable),
+        };
         let seats = |disks: Vec<DiskId>| {
             let there = disks.into_iter().filter(|&disk| is_there(&map, id, disk));
             there.filter_map(|disk| route.seat_of(disk)).collect::<Vec<_>>()

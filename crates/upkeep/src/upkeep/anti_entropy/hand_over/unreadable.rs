@@ -43,6 +43,7 @@ struct Situation {
     doubt: Option<Epoch>,
     given_up: Option<Range<Epoch>>,
     is_bucket_removed: bool,
+    is_garbage: bool,
 }
 
 /// Those that one pass has kept.
@@ -218,6 +219,7 @@ impl HandOver<'_> {
             doubt: partition.doubt,
             given_up: self.given_up(map, id),
             is_bucket_removed: key::is_in_removed_bucket(map, key),
+            is_garbage: key::is_garbage(map, key),
         })
     }
 }

@@ -121,15 +121,6 @@ impl DiskOpener<'_> {
                 (is_changed && map.may_readmit(disk)).then_some(Change::Readmit { disk, stamp })
             }
         };
-        // It would count as rolled back, and so could revive a bucket that was removed in its absence.
-        if matches!(change, Some(Change::Readmit { .. }))
-            && map.disk(disk).is_some_and(|it| !map.is_needed_back(it))
-        {
-            let catalog = Catalog::new(host.node.clone(), store.clone());
-            if unless_lost(catalog.has_removed_objects().await)? != Some(false) {
-                return Ok(host.node.map());
-            }
-        }
         if let Some(change) = change
             && store.audit().await.is_ok_and(|problems| problems.is_empty())
         {
@@ -169,25 +160,17 @@ impl DiskOpener<'_> {
                 self.await_being_alone().await?;
             }
             opened_at = self.record_roll_back(id, opened_at, found).await?;
-        }
-        let stays = self.stays_with_removed_objects(id, (&store, &catalog), &stamp, has_gone_back);
-        if !Box::pin(stays).await? {
-            return self.retire(id, &store).await.map(Err);
-        }
-        if has_gone_back {
             self.host.reset_flush_count(id, flush_count).await.map_err(OpenFailure::Passing)?;
         }
         if is_old {
             stamp.skip_to(self.host.node.map().disk(id).map_or(0, |disk| disk.stamp));
-        } else {
-            Box::pin(self.note_missed_removals(id, &catalog, &stamp)).await?;
         }
 
         match heard::begin_noting(&store, &stamp, map).await {
             Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
             noted => noted?,
         }
-        match catalog.recall_since(stamp.seen.epoch).await {
+        match catalog.recall().await {
             Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
             recalled => recalled?,
         };
