@@ -208,7 +208,8 @@ Only the first three entries were measured with the present rules for safety, or
 | [Pinning the null version](pinning-the-null-version.md) | One that is written again keeps its place. |
 | [Reads that disagree](reads-that-disagree.md) | Garbage collection waits for a drive that misreads, goes round a weak sector, and moves a bad block only after twelve equal answers. |
 | [A failed put without a quorum](a-failed-put-without-a-quorum.md) | The hand-over goes by the marks, or else disputes it. |
-| [Putting an export back](putting-an-export-back.md) | An export has the whole object, and a command restores it. |
+| [Putting an export back](putting-an-export-back.md) | An export has the whole object, and a command restores it. **Overturned** in what is written, by the next. |
+| [Putting an export back into a new bucket](putting-back-into-a-new-bucket.md) | `put-back` merges nothing. It names what each side did, and finds old deletes by the disk's floors. |
 | [Room at 85% full](room-at-85-percent.md) | Shared chunks count once, and puts go on without a nearly full disk. |
 | [Recounting digests](recounting-digests.md) | Each scrub counts them again. |
 | [A batch shares its thread](a-batch-shares-its-thread.md) | Its names are matched with a policy in slices. |

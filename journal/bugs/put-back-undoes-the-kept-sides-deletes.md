@@ -1,6 +1,6 @@
 # `put-back` undoes the kept side's deletes and undeletes
 
-Kind: lost data. Status: fixed, but for one case. Found by: a tester of the operator's procedures.
+Kind: lost data. Status: fixed. Found by: a tester of the operator's procedures.
 
 **How it showed.** The kept side deleted objects, and removed the delete markers of others. The diverged side touched none. `put-back`, with no flag, brought the objects and the markers back, and named no key.
 A lifecycle rule then destroyed the versions under those markers. Keys that only the kept side had overwritten were named as conflicts, with advice that would have destroyed the newer value.
@@ -46,3 +46,7 @@ Each way to close the two gaps was held against the code, and none was built, as
 
 With today's records the second gap cannot be closed. In one run nothing was put back. In the other a version was put back and deleted by id, and its tombstone was swept.
 The export and the key's versions are the same, and `--fill` must write in the first.
+
+## How it was closed
+
+`put-back` now [writes only into a new bucket](../putting-back-into-a-new-bucket.md), and the export has the disk's floors. That replaces the fixes above, and closes both gaps. The tests are `put_back_names_a_delete_whose_tombstone_is_gone` and `a_second_put_back_writes_nothing_again_that_a_client_has_deleted`.

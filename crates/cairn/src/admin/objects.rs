@@ -158,7 +158,7 @@ async fn versions(State(daemon): Shared, Query(name): Query<VersionName>) -> Ans
 }
 
 /// Newest first, from after the version that is named. If there are more, it says where to go on.
-pub(super) async fn versions_of(
+async fn versions_of(
     coordinator: &Arc<Coordinator>,
     bucket: &Bucket,
     name: &VersionName,

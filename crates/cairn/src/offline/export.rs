@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use aws_lc_rs::digest::{self, SHA256};
 use bytes::Bytes;
 use cairn_cluster::key::{self, Kind, Parsed};
-use cairn_cluster::{Description, VersionId, read_catalog, read_timeline};
+use cairn_cluster::{Description, VersionId, read_catalog, read_floors, read_timeline};
 use cairn_map::{BucketId, CatalogEntry};
 use cairn_s3::ObjectDescription;
 use cairn_store::{Error, Handle, Key, Label, Version};
@@ -59,9 +59,7 @@ impl Remarks {
             );
         }
         for id in &self.unnamed_buckets {
-            println!(
-                "The disk lacks the name of bucket {id}. To put it back, write that into {SUMMARY_FILE}."
-            );
+            println!("The disk lacks the name of bucket {id}. `put-back` calls it bucket-{id}.");
         }
         self.left_out.iter().for_each(|what| println!("left out, as it is no object: {what:?}"));
         self.incomplete.iter().for_each(|what| println!("NOT EXPORTED: {what:?}"));
@@ -76,8 +74,14 @@ impl Export {
             Err(Error::Unknown) => None,
             timeline => timeline?,
         };
+        // With a part of its index gone, what it lacks shows nothing.
+        let floors = match read_floors(store).await {
+            Err(Error::Unknown) => None,
+            floors => Some(floors?),
+        };
+        let floors = floors.filter(|_| store.lost_leaves() == Ok(0));
         let list = BufWriter::new(File::create(folder.join(LIST_FILE))?);
-        let history = serde_json::to_string(&History { label: label.0, timeline })?;
+        let history = serde_json::to_string(&History { label: label.0, timeline, floors })?;
         fs::write(folder.join(HISTORY_FILE), history)?;
         Ok(Self {
             store: store.clone(),
@@ -117,9 +121,8 @@ impl Export {
             };
             let Some(metadata) = read(&self.store, &found.key, write).await? else {
                 fs::remove_file(self.folder.join(path))?;
-                if found.is_current {
-                    self.note_absent(&found.key, found.version, Absence::Damaged)?;
-                }
+                let why = if found.is_current { Absence::Damaged } else { Absence::DamagedOlder };
+                self.note_absent(&found.key, found.version, why)?;
                 return Ok(false);
             };
             self.remarks.numbered_files += u64::from(path.starts_with(NUMBERED));
@@ -175,6 +178,12 @@ impl Export {
 
     /// Makes it all durable, as the disk may be erased next.
     pub fn finish(mut self) -> Result<Remarks> {
+        // The disk's side may have deleted all that a bucket had.
+        for entry in self.catalog.clone() {
+            if let CatalogEntry::Created { id, .. } = entry {
+                self.bucket(id);
+            }
+        }
         self.absent.flush()?;
         // The list was opened first, so this also reports a failed write of any other file.
         rustix::fs::syncfs(self.list.into_inner()?)?;

@@ -29,10 +29,8 @@ pub struct Summary {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct ExportedBucket {
-    /// Where its objects are to go. An operator may change it.
-    pub name: Option<String>,
     /// `None` if the disk's catalog lacks it.
-    pub name_on_disk: Option<String>,
+    pub name: Option<String>,
     pub grouping_depth: u8,
     pub has_versions: bool,
     pub has_object_lock: bool,
@@ -58,7 +56,7 @@ impl ExportedBucket {
                 _ => {}
             }
         }
-        Self { name_on_disk: found.name.clone(), ..found }
+        found
     }
 }
 
@@ -102,6 +100,8 @@ pub enum Absence {
     Deleted,
     /// It is its key's newest, and cannot be read.
     Damaged,
+    /// It cannot be read, and a newer one is current.
+    DamagedOlder,
     /// A lost leaf of the index may have had a newer version than the one that is named.
     IndexLost,
 }

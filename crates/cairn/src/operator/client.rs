@@ -18,8 +18,8 @@ use crate::admin::api::{
     Nodes, SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopScope, StopVerdict, USAGE_PATH, UsageReport,
     VERIFY_PATH, VersionName,
 };
-use crate::admin::parting::History;
-use crate::admin::put_back::{self, Comparison, Holdings, Request};
+use crate::admin::parting::{Comparison, Page};
+use crate::admin::put_back::{self, NewBucket, Request};
 use crate::daemon::Verification;
 use crate::manifest::{Manifest, ManifestNode};
 
@@ -222,28 +222,18 @@ impl std::fmt::Display for InDoubt {
 }
 
 impl PutBackSession {
-    pub fn compare(&self, disk: &History) -> Result<Comparison> {
-        let request = self.agent.post(&self.url);
-        self.client
-            .parse(request.header("authorization", &self.client.authorization).send_json(disk))
+    pub fn compare(&self, comparison: &Comparison) -> Result<Option<Page>> {
+        self.post(&self.url, comparison)
     }
 
-    /// With all the key's versions.
-    pub fn holdings(&self, bucket: &str, key: &str) -> Result<Holdings> {
-        let page = |after: Option<String>| {
-            let request = self.agent.get(&self.url).query("bucket", bucket).query("key", key);
-            let request = request.query_pairs(after.map(|it| ("version", it)));
-            self.client.parse::<Holdings>(
-                request.header("authorization", &self.client.authorization).call(),
-            )
-        };
-        let mut all = page(None)?;
-        while let Some(after) = all.next {
-            let Holdings { versions, next, .. } = page(Some(after))?;
-            all.versions.extend(versions);
-            all.next = next;
-        }
-        Ok(all)
+    /// Gives its id, or `None` if the name is taken.
+    pub fn create(&self, bucket: &NewBucket) -> Result<Option<u64>> {
+        self.post(&format!("{}{}", self.client.url, put_back::BUCKET_PATH), bucket)
+    }
+
+    fn post<T: DeserializeOwned>(&self, url: &str, body: &impl Serialize) -> Result<T> {
+        let request = self.agent.post(url).header("authorization", &self.client.authorization);
+        self.client.parse(request.send_json(body))
     }
 
     /// Gives the [`Request::over`] of the key's next write.

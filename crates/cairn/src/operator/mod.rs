@@ -89,7 +89,7 @@ enum Action {
     },
     /// Says whether a node or a zone can stop with every key still served. Exits with 0 if so, and 3 if not
     SafeToStop(safe_to_stop::SafeToStopArgs),
-    /// Writes the objects that `cairn check-disk --export` has saved. Fails if it leaves any, and names them
+    /// Writes the objects that `cairn check-disk --export` has saved into new buckets, and says where they differ from the cluster's
     PutBack(put_back::PutBackArgs),
     /// Saves what a backup of the disks lacks: access keys with their secrets, rights, and CORS and lifecycle rules
     SaveSettings {

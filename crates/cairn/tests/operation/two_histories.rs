@@ -1,5 +1,6 @@
 //! A cluster goes on from a backup, and then a node returns that has the history which was lost.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::process::Command;
@@ -98,40 +99,53 @@ fn put_back(cluster: &Cluster, options: &[&str]) -> Result<String, String> {
     if output.status.success() { Ok(said) } else { Err(said) }
 }
 
-/// Runs `put-back` with these `options`, until no passing error keeps it from giving all these `reasons`.
-fn put_back_and_leave(cluster: &Cluster, options: &[&str], reasons: &[&str]) {
-    eventually("the reasons", || {
-        let said = put_back(cluster, options).unwrap_err();
-        let has_all = reasons.iter().all(|it| said.contains(&format!("left: {it}")))
-            && said.trim_end().ends_with(&format!("Left: {}.", reasons.len()));
-        if has_all { Ok(()) } else { Err(said) }
-    });
+/// Runs `put-back` until no passing error fails it. Gives the differences that it names, without their
+/// version ids, and the new bucket for each exported one.
+fn put_back_all(cluster: &Cluster, options: &[&str]) -> (Vec<String>, BTreeMap<String, S3>) {
+    let said = eventually("a whole run", || put_back(cluster, &[options, &["--json"]].concat()));
+    let (mut named, mut copies) = (Vec::new(), BTreeMap::new());
+    for outcome in serde_json::from_str::<Vec<serde_json::Value>>(&said).unwrap() {
+        let bucket = outcome["bucket"].as_str().unwrap();
+        copies.extend(outcome["into"].as_str().map(|it| (bucket.into(), cluster.s3(1, it))));
+        for it in outcome["differences"].as_array().into_iter().flatten() {
+            let [kind, key] = ["kind", "key"].map(|field| it[field].as_str().unwrap());
+            named.push(format!("{kind} {bucket}/{key}"));
+        }
+    }
+    // A put that was repeated has left several versions.
+    named.dedup();
+    (named, copies)
+}
+
+fn read(bucket: &S3, key: &str) -> String {
+    String::from_utf8(eventually("a get", || bucket.get(key)).unwrap_or_default()).unwrap()
 }
 
 /// The export then has every key.
 const ONE_DISK: &[&str] = &["--disks", "{name}/disk1"];
 const VERSIONING: &str =
     "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
-const BOTH_WROTE: &str = r#""key" in photos: what the cluster has there may be newer"#;
 
 #[test]
 fn an_operator_exports_a_diverged_disk_and_keeps_the_later_put() {
     let (_etcd, cluster) = diverge(&[], |_, _| {});
-    let s3 = cluster.s3(1, "photos");
-    put_back(&cluster, &[]).unwrap_err();
-    assert_eq!(s3.get("key"), Ok(Some(b"later".into())));
-    eventually("the last step", || put_back(&cluster, &["--overwrite"]));
-    assert_eq!(s3.get("key"), Ok(Some(b"of the lost history".into())));
+    let (named, copies) = put_back_all(&cluster, &[]);
+    assert_eq!(named, ["written photos/key"]);
+    assert_eq!(read(&cluster.s3(1, "photos"), "key"), "later");
+    assert_eq!(read(&copies["photos"], "key"), "of the lost history");
+    let said = eventually("a comparison", || put_back(&cluster, &["--compare"]));
+    let line = r#"photos: written on the disk's side: "key", version null"#;
+    assert_eq!(said, format!("{line}\nKeys put back: 0. Failures: 0.\n"));
 }
 
 #[test]
-fn put_back_writes_what_the_diverged_side_added_and_undoes_nothing_of_the_kept_side() {
+fn put_back_names_what_each_side_did_and_undoes_nothing_of_the_kept_side() {
     let (_etcd, cluster) = diverge(ONE_DISK, |cluster, stage| {
         let [photos, scans] = ["photos", "scans"].map(|it| cluster.s3(1, it));
         let put = |key, body: &[u8]| eventually("a put", || photos.put(key, body));
         match stage {
             Stage::BeforeTheBackup => {
-                for key in ["deleted", "deleted 2", "deleted apart", "replaced", "replaced apart"] {
+                for key in ["deleted", "deleted apart", "replaced", "replaced apart", "untouched"] {
                     put(key, b"old");
                 }
                 scans.create_bucket().unwrap();
@@ -143,54 +157,54 @@ fn put_back_writes_what_the_diverged_side_added_and_undoes_nothing_of_the_kept_s
                 eventually("a put", || scans.put("passport", b"private"));
             }
             Stage::KeptSide => {
+                put("added", b"kept");
                 put("replaced", b"kept");
-                eventually("deletes", || photos.delete("deleted").and(photos.delete("deleted 2")));
+                eventually("deletes", || photos.delete("deleted").and(photos.delete("key")));
+                put("key", b"later");
             }
         }
     });
     let [photos, scans] = ["photos", "scans"].map(|it| cluster.s3(0, it));
     eventually("a removal", || scans.delete_bucket());
     scans.create_bucket().unwrap();
-    let read =
-        |key| eventually("a get", || photos.get(key)).map(|it| String::from_utf8(it).unwrap());
-    let read_all = || {
-        ["added apart", "deleted", "deleted 2", "deleted apart", "replaced", "replaced apart"]
-            .map(|key| read(key).unwrap_or_default())
+    eventually("a delete", || photos.delete("key"));
+    let read_all = |bucket| {
+        ["added", "added apart", "deleted", "deleted apart", "key", "replaced", "replaced apart"]
+            .map(|key| read(bucket, key))
     };
-    put_back(&cluster, &[]).unwrap_err();
-    assert_eq!((read("deleted"), scans.get("passport")), (None, Ok(None)));
-    let reasons = [
-        BOTH_WROTE,
-        r#""deleted" in photos: its version null may have been deleted"#,
-        r#""deleted 2" in photos: its version null may have been deleted"#,
-        r#""deleted apart" in photos: the disk's side deleted its version null, which"#,
-        r#""replaced apart" in photos: only the disk's side"#,
-        "scans: the exported bucket has been removed",
+    let (named, copies) = put_back_all(&cluster, &[]);
+    let expected = [
+        "written photos/added apart",
+        "written photos/key",
+        "written photos/replaced apart",
+        "deleted photos/deleted apart",
+        "missing photos/deleted",
+        "missing photos/replaced",
     ];
-    let unfilled = r#""added apart" in photos: the cluster has nothing under it"#;
-    put_back_and_leave(&cluster, &[], &[&reasons[..], &[unfilled]].concat());
-    assert_eq!(read_all(), ["", "", "", "old", "kept", "old"]);
-    put_back_and_leave(&cluster, &["--fill"], &reasons);
-    assert_eq!(read_all(), ["apart", "", "", "old", "kept", "old"]);
+    assert_eq!(named, expected);
+    let exported = ["", "apart", "old", "", "of the lost history", "old", "apart"];
+    assert_eq!(read_all(&copies["photos"]), exported);
+    assert_eq!(read(&copies["scans"], "passport"), "private");
 
-    eventually("one key", || {
-        put_back(&cluster, &["--disputed", "--only", "photos/deleted", "--exact"])
-    });
-    assert_eq!(read_all(), ["apart", "old", "", "old", "kept", "old"]);
-    let forced = |only| ["--disputed", "--overwrite", "--only", only];
-    eventually("two keys", || put_back(&cluster, &forced("photos/replaced")));
-    assert_eq!(read_all(), ["apart", "old", "", "old", "kept", "apart"]);
-    let said = put_back(&cluster, &forced("scans")).unwrap_err();
-    assert!(said.contains("scans: another bucket has that name"), "{said}");
+    let (named, copies) = put_back_all(&cluster, &["--only", "photos/replaced", "--exact"]);
+    assert_eq!(named, ["missing photos/replaced"]);
+    assert_eq!(read_all(&copies["photos"]), ["", "", "", "", "", "old", ""]);
+    for bucket in ["photos", "scans"] {
+        let said = put_back(&cluster, &["--only", bucket, "--into", bucket]).unwrap_err();
+        assert!(said.contains("writes only into a new one"), "{said}");
+    }
+    assert_eq!(read_all(&photos), ["kept", "", "", "old", "", "kept", "old"]);
     assert_eq!(scans.get("passport"), Ok(None));
-    let chosen = ["--disputed", "--only", "scans", "--into", "scans"];
-    eventually("another bucket", || put_back(&cluster, &chosen));
-    assert_eq!(scans.get("passport"), Ok(Some(b"private".into())));
 }
 
 fn create_with_versions(bucket: &S3) {
     bucket.create_bucket().unwrap();
     bucket.configure("versioning", VERSIONING).unwrap();
+}
+
+fn current_id(bucket: &S3, key: &str) -> String {
+    let got = eventually("a get", || bucket.query(key, &[]).map_err(|it| it.to_string()));
+    got.headers()["x-amz-version-id"].to_str().unwrap().into()
 }
 
 #[test]
@@ -202,8 +216,7 @@ fn put_back_names_the_diverged_sides_markers_and_deletes_by_id() {
             Stage::BeforeTheBackup => {
                 create_with_versions(&deeds);
                 deeds.put("redacted", b"secret").unwrap();
-                let got = deeds.query("redacted", &[]).unwrap();
-                erased = got.headers()["x-amz-version-id"].to_str().unwrap().into();
+                erased = current_id(&deeds, "redacted");
                 deeds.put("live", b"wanted").unwrap();
             }
             Stage::DivergedSide => {
@@ -214,82 +227,60 @@ fn put_back_names_the_diverged_sides_markers_and_deletes_by_id() {
             Stage::KeptSide => {}
         }
     });
-    let read = |key| eventually("a get", || cluster.s3(1, "deeds").get(key));
-    let until_it_says = |options: &[&str], words: String| {
-        eventually("the delete to be named", || match put_back(&cluster, options) {
-            Err(said) if said.contains(&words) => Ok(()),
-            Ok(said) | Err(said) => Err(said),
-        })
-    };
-    let marker = r#""live" in deeds: the disk has a delete marker"#;
-    put_back_and_leave(&cluster, &[], &[BOTH_WROTE, marker, r#""redacted" in deeds"#]);
-    assert_eq!(read("live"), Some(b"wanted".into()));
-    let delete = format!("the disk's side deleted its version {erased}");
-    until_it_says(&[], delete.clone());
-    let forced = ["--overwrite", "--only", "deeds"];
-    until_it_says(&forced, format!(r#"unfinished: "redacted" in deeds: {delete}"#));
-    assert_eq!([read("live"), read("redacted")], [None, Some(b"public".into())]);
+    let (named, copies) = put_back_all(&cluster, &["--only", "deeds"]);
+    assert_eq!(named, ["written deeds/redacted", "marked deeds/live", "deleted deeds/redacted"]);
+    let read_both = |bucket| ["live", "redacted"].map(|key| read(bucket, key));
+    let deeds = cluster.s3(1, "deeds");
+    assert_eq!([&deeds, &copies["deeds"]].map(read_both), [["wanted", "secret"], ["", "public"]]);
+    let said = eventually("a comparison", || put_back(&cluster, &["--compare"]));
+    let delete = format!(r#"deeds: deleted on the disk's side: "redacted", version {erased}"#);
+    assert!(said.contains(&delete), "{said}");
 }
 
 #[test]
-fn put_back_does_not_fill_a_deleted_key_that_the_diverged_side_wrote_unasked() {
+fn a_second_put_back_writes_nothing_again_that_a_client_has_deleted() {
     let (_etcd, cluster) = diverge(ONE_DISK, |_, _| {});
-    let s3 = cluster.s3(1, "photos");
-    eventually("a delete", || s3.delete("key"));
-    eventually("a verdict", || match put_back(&cluster, &[]) {
-        Err(said) if !said.contains("add --") => Err(said),
-        _ => Ok(()),
-    });
-    let found = eventually("a get", || s3.get("key"));
-    assert_eq!(found, None, "a key that the kept side deleted is filled");
+    let first = put_back_all(&cluster, &[]).1.remove("photos").unwrap();
+    eventually("a delete", || first.delete("key"));
+    let second = put_back_all(&cluster, &[]).1.remove("photos").unwrap();
+    assert_eq!([&first, &second].map(|it| read(it, "key")), ["", "of the lost history"]);
+    // Not even into the first, which is empty now.
+    put_back(&cluster, &["--only", "photos", "--into", "photos-put-back"]).unwrap_err();
+    assert_eq!(read(&first, "key"), "");
+}
+
+/// How many tombstones an export of the first node's disk would have.
+fn tombstones(cluster: &Cluster) -> Result<usize, String> {
+    let folder = tempfile::tempdir_in(cluster.folder()).unwrap();
+    let [image, export] = ["image", "export"].map(|it| folder.path().join(it));
+    copy(&cluster.manifest.nodes[0].disks[0], &image);
+    succeeded(cairn().arg("check-disk").arg(image).arg("--export").arg(&export).output().unwrap())?;
+    Ok(fs::read_to_string(export.join("absent.jsonl")).unwrap().lines().count())
 }
 
 #[test]
-fn a_second_put_back_does_not_revive_a_deleted_version_unasked() {
-    let (_etcd, cluster) = diverge(ONE_DISK, |cluster, stage| {
-        let deeds = cluster.s3(1, "deeds");
+fn put_back_names_a_delete_whose_tombstone_is_gone() {
+    let setup = [ONE_DISK, &["--set", "cluster.seal_every=2s"]].concat();
+    let (_etcd, cluster) = diverge(&setup, |cluster, stage| {
+        let [photos, emptied] = ["photos", "emptied"].map(|it| cluster.s3(1, it));
         match stage {
             Stage::BeforeTheBackup => {
-                create_with_versions(&deeds);
-                deeds.put("deed", b"shared").unwrap();
+                emptied.create_bucket().unwrap();
+                for (bucket, key) in [(&photos, "gone"), (&photos, "stays"), (&emptied, "gone")] {
+                    eventually("a put", || bucket.put(key, b"old"));
+                }
             }
-            Stage::DivergedSide => eventually("a put", || deeds.put("deed", b"apart")),
-            Stage::KeptSide => {}
+            Stage::DivergedSide => {
+                eventually("deletes", || photos.delete("gone").and(emptied.delete("gone")));
+                eventually("the tombstones to be dropped", || match tombstones(cluster)? {
+                    0 => Ok(()),
+                    count => Err(format!("{count} are left")),
+                });
+            }
+            Stage::KeptSide => eventually("a put", || photos.put("added", b"kept")),
         }
     });
-    let deeds = cluster.s3(1, "deeds");
-    let read = || eventually("a get", || deeds.get("deed"));
-    eventually("the first run", || put_back(&cluster, &["--fill", "--only", "deeds"]));
-    assert_eq!(read(), Some(b"apart".into()));
-    // A put that was repeated has left several.
-    while read() == Some(b"apart".into()) {
-        let got = eventually("a get", || deeds.query("deed", &[]).map_err(|it| it.to_string()));
-        let written = got.headers()["x-amz-version-id"].to_str().unwrap();
-        eventually("a delete", || deeds.delete_version("deed", written));
-    }
-    let reason = r#""deed" in deeds: the cluster lacks its newest version; add --fill"#;
-    put_back_and_leave(&cluster, &["--only", "deeds"], &[reason]);
-    assert_eq!(read(), Some(b"shared".into()));
-}
-
-#[test]
-#[should_panic(expected = "a delete of the diverged side is not named")]
-fn known_issue_put_back_does_not_name_a_delete_whose_tombstone_is_gone() {
-    let (_etcd, cluster) = diverge(ONE_DISK, |cluster, stage| {
-        let s3 = cluster.s3(1, "photos");
-        match stage {
-            Stage::BeforeTheBackup => eventually("a put", || s3.put("gone", b"old")),
-            Stage::DivergedSide => eventually("a delete", || s3.delete("gone")),
-            Stage::KeptSide => {}
-        }
-    });
-    // As if the disk had dropped the tombstone before it was exported.
-    let export = cluster.folder().join("export");
-    let summary = fs::read(export.join("export.json")).unwrap();
-    let mut summary: serde_json::Value = serde_json::from_slice(&summary).unwrap();
-    summary["absent"] = 0.into();
-    fs::write(export.join("export.json"), summary.to_string()).unwrap();
-    fs::write(export.join("absent.jsonl"), "").unwrap();
-    let said = put_back(&cluster, &[]).unwrap_err();
-    assert!(said.contains("\"gone\""), "a delete of the diverged side is not named");
+    assert_eq!(fs::read(cluster.folder().join("export/absent.jsonl")).unwrap(), b"");
+    let named = put_back_all(&cluster, &[]).0;
+    assert_eq!(named, ["written photos/key", "deleted photos/gone", "deleted emptied/gone"]);
 }

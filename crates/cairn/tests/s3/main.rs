@@ -180,8 +180,13 @@ fn an_export_is_put_back_over_no_object_that_was_undeleted() {
 }
 
 #[test]
-fn an_export_is_put_back_without_a_damaged_newest_version_only_if_asked() {
+fn an_export_is_not_put_back_without_a_damaged_newest_version_in_silence() {
     put_back("put_back.Damaged", &cluster(&["--disks", "1"]));
+}
+
+#[test]
+fn an_export_is_compared_with_every_page_of_its_bucket() {
+    put_back("put_back.ManyKeys", &cluster(&["--disks", "1"]));
 }
 
 #[test]

@@ -10,11 +10,12 @@ import signal
 import subprocess
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
 from support import CLUSTER, MIB, BucketTest, client
-from wire import Request, ask_admin
+from wire import Request
 
 OLD = json.loads(Path(os.environ["CAIRN_OLD_CLUSTER"]).read_text())
 old = client(OLD["nodes"][1]["s3"], aws_access_key_id=OLD["access_key"], aws_secret_access_key=OLD["secret_key"])
@@ -69,9 +70,20 @@ class ExportTest(BucketTest):
 
     def put_back(self, counts, *options):
         done = cairn("admin", "put-back", self.folder, *options)
-        self.assertIn("Keys put back: {}. Already there: {}. Left: {}.".format(*counts), done.stdout)
-        self.assertEqual(done.returncode, min(counts[2], 1))
+        self.assertIn("Keys put back: {}. Failures: {}.".format(*counts), done.stdout)
+        self.assertEqual(done.returncode, min(counts[1], 1))
         return done.stdout
+
+    def put_back_at_home(self, *options: str) -> str:
+        done = cairn("admin", "--cluster", os.environ["CAIRN_OLD_CLUSTER"], "put-back", self.folder, *options)
+        self.assertEqual(done.returncode, 0, done.stdout)
+        return done.stdout
+
+    def copies(self) -> dict[str, bytes]:
+        """What the first run has written."""
+        bucket = f"{self.bucket}-put-back"
+        keys = [it["Key"] for it in self.s3.list_objects_v2(Bucket=bucket).get("Contents", [])]
+        return {key: self.s3.get_object(Bucket=bucket, Key=key)["Body"].read() for key in keys}
 
 
 class Whole(ExportTest):
@@ -105,18 +117,16 @@ class Whole(ExportTest):
         for key in FILE_NAMES:
             self.assertEqual([it.read_text() for it in self.folder.glob(f"bucket-*/{key}")], [key])
 
-        self.assertRegex(self.put_back((9, 0, 3)), "deeds: there is no such bucket.* Object Lock")
-        self.s3.create_bucket(Bucket="deeds")
-        self.assertIn("enable the bucket's versioning", self.put_back((0, 9, 3)))
-        self.s3.put_bucket_versioning(Bucket="deeds", VersioningConfiguration={"Status": "Enabled"})
-        self.assertIn("has no Object Lock", self.put_back((2, 9, 1)))
-        self.s3.put_object_lock_configuration(Bucket="deeds", ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
-        self.put_back((1, 11, 0))
-        self.put_back((0, 12, 0))
+        self.assertIn("deeds: 3 keys are in the new bucket deeds-put-back\n", self.put_back((12, 0)))
+        self.assertIn("deeds: 3 keys are in the new bucket deeds-put-back-2\n", self.put_back((12, 0)))
+        self.put_back((3, 0), "--only", "deeds", "--into", "deeds")
+        self.assertEqual(facts(self.second, "deeds"), facts(old, "deeds"))
         for bucket in self.bucket, "deeds":
-            self.assertEqual(facts(self.second, bucket), facts(old, bucket))
-        question = self.at("in parts") | {"ObjectAttributes": ["ObjectParts"]}
-        self.assertEqual(*(s3.get_object_attributes(**question)["ObjectParts"] for s3 in (self.second, old)))
+            self.assertEqual(facts(self.second, f"{bucket}-put-back"), facts(old, bucket))
+        self.assertEqual(list(self.keys()), [])
+        question = {"Key": "in parts", "ObjectAttributes": ["ObjectParts"]}
+        copy = self.second.get_object_attributes(Bucket=f"{self.bucket}-put-back", **question)
+        self.assertEqual(copy["ObjectParts"], old.get_object_attributes(Bucket=self.bucket, **question)["ObjectParts"])
 
 
 class Refusals(ExportTest):
@@ -130,17 +140,21 @@ class Refusals(ExportTest):
         (files / "missing file").unlink()
         for key in "taken", "taken too":
             self.put(key, b"newer")
-        said = self.put_back((0, 0, 4))
-        for reason in '"changed file".* has changed', '"missing file".* No such file', '"taken".* --overwrite':
+        said = self.put_back((2, 2))
+        for reason in '"changed file".* has changed', '"missing file".* No such file':
             self.assertRegex(said, reason)
-        self.put_back((1, 0, 0), "--overwrite", "--only", f"{self.bucket}/taken t")
-        self.assertEqual({key: self.read(key) for key in self.keys()}, {"taken": b"newer", "taken too": b"exported"})
+        self.assertEqual(self.copies(), {"taken": b"exported", "taken too": b"exported"})
+        self.assertIn("writes only into a new one", self.put_back((0, 1), "--only", self.bucket, "--into", self.bucket))
+        self.assertIn("S3 allows no bucket", self.put_back((0, 1), "--only", self.bucket, "--into", "No Name"))
+        self.put_back((1, 0), "--only", f"{self.bucket}/taken t")
+        self.assertEqual({key: self.read(key) for key in self.keys()}, {"taken": b"newer", "taken too": b"newer"})
 
         def assert_refused(words, *options):
             done = cairn("admin", "put-back", self.folder, *options)
             self.assertEqual((done.returncode, words in done.stdout), (1, True), done.stdout)
 
         assert_refused("nothing in the export matches", "--only", "nil")
+        assert_refused("no object in the export matches", "--only", f"{self.bucket}/nil", "--into", "unmade")
         listed = self.folder / "objects.jsonl"
         listed.write_text(listed.read_text().splitlines()[0])
         assert_refused("has 1 lines, and was written with 4")
@@ -175,44 +189,42 @@ class Versions(ExportTest):
         put("uploaded again", b"old")
         delete("deleted")
         before = facts(old, self.bucket)
-        command = "admin", "--cluster", os.environ["CAIRN_OLD_CLUSTER"], "put-back", self.folder
-        self.assertIn("Keys put back: 0. Already there: 0. Left: 5.", cairn(*command).stdout)
+        said = self.put_back_at_home()
         self.assertEqual(facts(old, self.bucket), before)
-        done = cairn(*command, "--disputed")
-        self.assertIn("Keys put back: 1. Already there: 0. Left: 4.", done.stdout)
-        self.assertEqual(facts(old, self.bucket) | {"behind": None}, before | {"behind": None})
-        self.assertEqual(old.get_object(**self.at("behind"))["Body"].read(), b"new")
+        self.assertEqual(facts(old, f"{self.bucket}-put-back"), exported)
+        missing = [f"{self.bucket}: deleted, replaced or lost on the cluster's side: \"{key}\", version {it}" for key, it in gone]
+        self.assertCountEqual(said.splitlines()[1:-1], missing)
 
-        # The other cluster's bucket is empty, and refuses a legal hold.
-        self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"})
+        # An old version is not made current if the newest cannot follow it.
         next(self.folder.glob("bucket-*/rolled back")).write_bytes(b"baD")
-        done = cairn("admin", "put-back", self.folder)
-        self.assertIn("Keys put back: 3. Already there: 0. Left: 1. Unfinished: 1.", done.stdout)
-        self.assertRegex(done.stdout, 'unfinished: "trimmed".* wrote 1 of 2 versions, which made the old version .* current')
-        self.assertEqual({key: self.read(key) for key in self.keys()}, {"behind": b"new", "deleted": b"new", "trimmed": b"old"})
-        self.s3.put_object_lock_configuration(Bucket=self.bucket, ObjectLockConfiguration={"ObjectLockEnabled": "Enabled"})
-        self.put_back((1, 0, 0), "--overwrite", "--only", f"{self.bucket}/trimmed")
-        self.assertEqual(facts(self.s3, self.bucket)["trimmed"], exported["trimmed"])
+        self.assertRegex(self.put_back((4, 1)), 'FAILED: "rolled back".* has changed')
+        self.assertEqual(self.copies(), {"behind": b"new", "deleted": b"new", "trimmed": b"new"})
+
+        # If it is all the same, that is said.
+        listed = self.folder / "objects.jsonl"
+        lines = [json.loads(it) for it in listed.read_text().splitlines()]
+        next(it for it in lines if it["key"] == "behind" and it["current"])["description"]["size_bytes"] += 1
+        listed.write_text("".join(json.dumps(it) + "\n" for it in lines))
+        self.assertIn('"behind": only 1 of its 2 versions', self.put_back((0, 1), "--only", f"{self.bucket}/behind"))
 
     def test_a_marker_that_is_written_during_the_run_is_not_covered(self) -> None:
-        def look() -> str | None:
-            held = ask_admin(f"/v1/put-back?bucket={self.bucket}&key=k", CLUSTER["admin_token"])
-            return json.loads(held.body).get("current")
-
-        def write(over: str | None) -> tuple[int, bytes]:
-            line = json.dumps({"bucket": self.bucket, "key": "k", "over": over, "keep_versions": True, "object": None})
-            headers = {"Authorization": f"Bearer {CLUSTER['admin_token']}"}
-            answer = Request("PUT", CLUSTER["nodes"][0]["admin"] + "/v1/put-back", headers=headers, body=f"{line}\n".encode()).send()
+        def ask(method: str, path: str, body: dict[str, object]) -> tuple[int, bytes]:
+            headers = {"Authorization": f"Bearer {CLUSTER['admin_token']}", "Content-Type": "application/json"}
+            answer = Request(method, CLUSTER["nodes"][0]["admin"] + path, headers=headers, body=f"{json.dumps(body)}\n".encode()).send()
             return answer.status, answer.body
 
-        self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"})
-        for _ in "over nothing", "over a marker":
-            seen = look()
-            self.s3.delete_object(**self.at("k"))
-            self.assertNotEqual(write(seen)[0], 200)
-        status, written = write(look())
-        self.assertEqual((status, write(json.loads(written))[0]), (200, 200))
-        self.assertEqual(len(facts(self.s3, self.bucket)["k"]), 4)
+        def write(key: str, over: str | None) -> tuple[int, bytes]:
+            line = {"bucket": "raced", "bucket_id": bucket_id, "key": key, "over": over, "keep_versions": True, "object": None}
+            return ask("PUT", "/v1/put-back", line)
+
+        new = {"name": "raced", "grouping_depth": 0, "has_versions": True, "has_lock": False}
+        bucket_id = json.loads(ask("POST", "/v1/put-back/bucket", new)[1])
+        self.s3.delete_object(Bucket="raced", Key="over nothing")
+        self.assertEqual(write("over nothing", None)[0], 412)
+        seen = json.loads(write("over a marker", json.loads(write("over a marker", None)[1]))[1])
+        self.s3.delete_object(Bucket="raced", Key="over a marker")
+        self.assertEqual(write("over a marker", seen)[0], 412)
+        self.assertEqual({key: len(it) for key, it in facts(self.s3, "raced").items()}, {"over nothing": 1, "over a marker": 3})
 
 
 class Undeleted(ExportTest):
@@ -225,10 +237,10 @@ class Undeleted(ExportTest):
         old.delete_object(**self.at("undeleted"), VersionId=marker)
         old.put_object_tagging(**self.at("tagged"), Tagging={"TagSet": [{"Key": "set", "Value": "later"}]})
         before = facts(old, self.bucket)
-        for options in [], ["--disputed"], ["--overwrite"]:
-            done = cairn("admin", "--cluster", os.environ["CAIRN_OLD_CLUSTER"], "put-back", self.folder, *options)
-            self.assertEqual(facts(old, self.bucket), before)
-            self.assertIn("Keys put back: 0. Already there: 1. Left: 1.", done.stdout)
+        said = self.put_back_at_home()
+        self.assertEqual(facts(old, self.bucket), before)
+        missing = f"{self.bucket}: deleted, replaced or lost on the cluster's side: \"undeleted\", version {marker}"
+        self.assertEqual(said.splitlines()[1:-1], [missing])
 
 
 class Damaged(ExportTest):
@@ -246,19 +258,26 @@ class Damaged(ExportTest):
             image.flush()
         self.folder = self.folder.with_name("damaged")
         self.assertIn("Damaged: 1.", cairn("check-disk", disk, "--export", self.folder).stdout)
-        self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"})
-        self.assertIn("its newest version was damaged", self.put_back((0, 0, 1)))
-        self.assertEqual(list(self.keys()), [])
-        done = cairn("admin", "put-back", self.folder, "--overwrite")
-        self.assertRegex(done.stdout, 'unfinished: "key".* its newest version was damaged')
-        self.assertEqual(self.read("key"), b"older")
+        self.assertRegex(self.put_back((0, 1)), 'FAILED: "key": its newest version was damaged.* an older one is current')
+        self.assertEqual((list(self.keys()), self.copies()), ([], {"key": b"older"}))
+
+
+class ManyKeys(ExportTest):
+    def test_a_comparison_goes_through_every_page(self) -> None:
+        old.create_bucket(Bucket=self.bucket)
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda nth: old.put_object(**self.at(f"{nth:04}")), range(1010)))
+        self.export()
+        old.delete_object(**self.at("1005"))
+        missing = f"{self.bucket}: deleted, replaced or lost on the cluster's side: \"1005\", version null"
+        self.assertEqual(self.put_back_at_home("--compare").splitlines(), [missing, "Keys put back: 0. Failures: 0."])
+        self.assertEqual([it["Name"] for it in old.list_buckets()["Buckets"]], [self.bucket])
 
 
 class EarlierRelease(ExportTest):
     def test_tags_that_were_kept_apart_come_back(self):
         self.export()
-        self.s3.create_bucket(Bucket="photos")
         expected = facts(old, "photos")
         self.assertEqual(expected["tagged later"][0][-1], [{"Key": "album", "Value": "harbour"}])
-        self.put_back((len(expected), 0, 0), "--only", "photos")
+        self.put_back((len(expected), 0), "--only", "photos", "--into", "photos")
         self.assertEqual(facts(self.second, "photos"), expected)

@@ -409,13 +409,27 @@ impl FloorNotes {
     }
 
     async fn read(&self) -> Result<RwLock<Table>, Error> {
-        let mut notes = notes::read_all::<FloorNote>(&self.store).await?;
-        notes.sort_by_key(|(_, note)| note.sequence);
-        let mut table = Table::default();
-        for ((count, id), FloorNote { sequence, standing }) in notes {
-            table.insert(count, id, standing);
-            table.sequence = sequence;
-        }
-        Ok(RwLock::new(table))
+        read_table(&self.store).await.map(RwLock::new)
     }
+}
+
+/// The floors that a disk has settled: a value from below them that it lacks has been deleted.
+pub async fn read_floors(store: &Handle) -> Result<Floors, Error> {
+    let Table { partition_count, notes, .. } = read_table(store).await?;
+    let settled = notes.into_iter().filter_map(|(id, note)| match note {
+        Standing::Settled(floor) => Some((id, floor)),
+        _ => None,
+    });
+    Ok(Floors { partition_count, floors: settled.collect(), presumed: BTreeSet::new() })
+}
+
+async fn read_table(store: &Handle) -> Result<Table, Error> {
+    let mut notes = notes::read_all::<FloorNote>(store).await?;
+    notes.sort_by_key(|(_, note)| note.sequence);
+    let mut table = Table::default();
+    for ((count, id), FloorNote { sequence, standing }) in notes {
+        table.insert(count, id, standing);
+        table.sequence = sequence;
+    }
+    Ok(table)
 }

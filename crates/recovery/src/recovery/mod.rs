@@ -46,7 +46,7 @@ pub use self::catalog::Catalog;
 pub use self::catalog::read_catalog;
 pub use self::disk_vow::DiskVow;
 pub use self::disk_vow::read_timeline;
-pub use self::floor_notes::FloorNotes;
+pub use self::floor_notes::{FloorNotes, read_floors};
 use self::flush_notes::FlushNotes;
 pub use self::gate::Gate;
 use self::monitor::MonitoredArchive;

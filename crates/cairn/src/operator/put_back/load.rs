@@ -10,15 +10,22 @@ use serde::de::DeserializeOwned;
 
 use crate::admin::parting::History;
 use crate::offline::listing::{
-    ABSENT_FILE, Absence, Absent, HISTORY_FILE, LIST_FILE, Line, SUMMARY_FILE, Summary,
+    ABSENT_FILE, Absence, Absent, ExportedBucket, HISTORY_FILE, LIST_FILE, Line, SUMMARY_FILE,
+    Summary,
 };
 
 /// The part of an export that is wanted.
 pub struct Export {
-    pub summary: Summary,
     pub history: History,
     /// By id.
-    pub buckets: BTreeMap<u64, Keys>,
+    pub buckets: BTreeMap<u64, Bucket>,
+}
+
+pub struct Bucket {
+    /// One that the disk does not know is made from the id.
+    pub name: String,
+    pub settings: ExportedBucket,
+    pub keys: Keys,
 }
 
 pub type Keys = BTreeMap<String, Exported>;
@@ -32,23 +39,23 @@ pub struct Exported {
 }
 
 impl Exported {
-    /// What shows that the last line may not be the key's newest version, and the same in words.
-    pub fn lost_newest(&self) -> Option<(&Absent, &'static str)> {
+    /// Why the last line may not be the key's newest version.
+    pub fn lost_newest(&self) -> Option<&'static str> {
         self.absent.iter().find_map(|it| match it.why {
-            Absence::Deleted => None,
-            Absence::Damaged => Some((it, "its newest version was damaged on the disk")),
-            Absence::IndexLost => Some((it, "the disk's index may have lost its newest version")),
+            Absence::Deleted | Absence::DamagedOlder => None,
+            Absence::Damaged => Some("its newest version was damaged on the disk"),
+            Absence::IndexLost => Some("the disk's index may have lost its newest version"),
         })
-    }
-
-    pub fn has_only_deletes(&self) -> bool {
-        self.lines.is_empty() && self.absent.iter().all(Absent::is_deleted)
     }
 }
 
 impl Export {
-    /// `is_wanted` is shown a bucket's name and a key.
-    pub fn load(folder: &Path, is_wanted: impl Fn(Option<&str>, &str) -> bool) -> Result<Self> {
+    /// With `only` that bucket, if one is given, and the keys that are wanted.
+    pub fn load(
+        folder: &Path,
+        only: Option<&str>,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> Result<Self> {
         let summary_path = folder.join(SUMMARY_FILE);
         ensure!(
             summary_path.try_exists()?,
@@ -56,31 +63,33 @@ impl Export {
             summary_path.display()
         );
         let summary: Summary = read(&summary_path)?;
-        let is_wanted = |id: u64, key: &str| {
-            let bucket = summary.buckets.get(&id);
-            let bucket = bucket.with_context(|| format!("{SUMMARY_FILE} lacks its bucket"))?;
-            anyhow::Ok(is_wanted(bucket.name.as_deref(), key))
-        };
         let history = read(&folder.join(HISTORY_FILE))?;
-        let mut buckets = BTreeMap::<u64, Keys>::new();
-        read_lines(&folder.join(LIST_FILE), summary.lines, |it: Line| {
-            if is_wanted(it.bucket, &it.key)? {
-                let keys = buckets.entry(it.bucket).or_default();
-                keys.entry(it.key.clone()).or_default().lines.push(it);
+        let mut buckets = BTreeMap::from_iter(summary.buckets.into_iter().map(|(id, settings)| {
+            let name = settings.name.clone().unwrap_or_else(|| format!("bucket-{id}"));
+            (id, Bucket { name, settings, keys: Keys::new() })
+        }));
+        let is_chosen = |it: &Bucket| only.is_none_or(|name| it.name == name);
+        let mut add = |id, key: String, add: &mut dyn FnMut(&mut Exported)| {
+            let bucket = buckets.get_mut(&id);
+            let bucket = bucket.with_context(|| format!("{SUMMARY_FILE} lacks its bucket"))?;
+            if is_chosen(bucket) && is_wanted(&key) {
+                add(bucket.keys.entry(key).or_default());
             }
             Ok(())
+        };
+        read_lines(&folder.join(LIST_FILE), summary.lines, |it: Line| {
+            let (id, key, mut it) = (it.bucket, it.key.clone(), Some(it));
+            add(id, key, &mut |key| key.lines.extend(it.take()))
         })?;
         read_lines(&folder.join(ABSENT_FILE), summary.absent, |it: Absent| {
-            if is_wanted(it.bucket, &it.key)? {
-                let keys = buckets.entry(it.bucket).or_default();
-                keys.entry(it.key.clone()).or_default().absent.push(it);
-            }
-            Ok(())
+            let (id, key, mut it) = (it.bucket, it.key.clone(), Some(it));
+            add(id, key, &mut |key| key.absent.extend(it.take()))
         })?;
-        for key in buckets.values_mut().flat_map(Keys::values_mut) {
+        buckets.retain(|_, it| is_chosen(it));
+        for key in buckets.values_mut().flat_map(|it| it.keys.values_mut()) {
             key.lines.sort_by(|one, other| one.order.cmp(&other.order));
         }
-        Ok(Self { summary, history, buckets })
+        Ok(Self { history, buckets })
     }
 }
 

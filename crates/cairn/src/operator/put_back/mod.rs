@@ -1,30 +1,33 @@
 //! `cairn admin put-back`: writing what `cairn check-disk --export` has saved into a cluster.
+//!
+//! Nothing says which side of a divergence wrote later, or what clients have deleted since. So each run
+//! writes only into buckets that it has made, and an operator copies from there.
 
+mod compare;
 mod load;
-mod plan;
 
+use std::fmt::Write;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Component, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use aws_lc_rs::digest::{self, SHA256};
-use cairn_map::{PartitionId, Timeline};
-use cairn_store::Version;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use self::load::{Export, Exported};
-use self::plan::{Leave, Plan};
+use self::compare::Difference;
+use self::load::{Bucket, Export, Exported};
 use super::client::{InDoubt, PutBackSession};
 use super::{AdminArgs, AdminClient};
-use crate::admin::parting::{Origin, Parting};
-use crate::admin::put_back::{Comparison, Request};
-use crate::offline::listing::{ExportedBucket, Line, SUMMARY_FILE};
+use crate::admin::parting::Comparison;
+use crate::admin::put_back::{NewBucket, Request};
+use crate::offline::listing::Line;
 
 const KEYS_AT_ONCE: usize = 8;
+const LONGEST_NAME_CHARS: usize = 63;
 
 #[derive(clap::Args)]
 pub struct PutBackArgs {
@@ -36,207 +39,185 @@ pub struct PutBackArgs {
     /// Take the prefix of --only for a whole key
     #[arg(long, requires = "only")]
     exact: bool,
-    /// Write into this bucket, whoever it belongs to
-    #[arg(long, value_name = "BUCKET", requires = "only")]
+    /// Give the new bucket this name, which must be free [default: BUCKET-put-back]
+    #[arg(long, value_name = "NAME", requires = "only")]
     into: Option<String>,
-    #[command(flatten)]
-    leave: Leave,
+    /// Write nothing, and only say where the export differs from the cluster
+    #[arg(long, conflicts_with = "into")]
+    compare: bool,
 }
 
-/// In keys, each with all its versions.
+/// What came of one exported bucket.
 #[derive(Default, Serialize)]
 struct Outcome {
+    bucket: String,
+    /// The new bucket, if one was made.
+    into: Option<String>,
+    /// In keys, each with all its versions.
     put_back: usize,
-    /// With those that only the cluster has written since.
-    already_there: usize,
-    /// Those that are as they were.
-    left: usize,
-    /// Which were left, and why.
-    reasons: Vec<String>,
-    /// Which were or may have been changed before a failure, and how.
-    unfinished: Vec<String>,
-}
-
-/// What became of a key that was not left.
-enum Progress {
-    AlreadyThere,
-    PutBack,
-    Unfinished(String),
+    /// What is not there in full, or could not be compared, and why.
+    failures: Vec<String>,
+    /// The keys that were disputed on the disk.
+    disputed: Vec<String>,
+    /// `None` if the cluster does not have the bucket.
+    differences: Option<Vec<Difference>>,
 }
 
 /// The bucket to write to.
-struct Destination<'a> {
-    name: &'a str,
+struct Destination {
+    settings: NewBucket,
     id: u64,
-    /// `None` unless it is the very bucket that was exported. No other has had any of the disk's writes.
-    parting: Option<&'a Parting>,
-    timeline: Option<&'a Timeline>,
-}
-
-impl plan::Past for Destination<'_> {
-    fn origin(&self, partition: PartitionId, write: Version) -> Origin {
-        match (self.parting, self.timeline) {
-            (None, _) => Origin::Apart,
-            (Some(_), None) => Origin::Unknown,
-            (Some(parting), Some(disk)) => parting.origin(disk, partition, write),
-        }
-    }
-
-    fn is_the_same_bucket(&self) -> bool {
-        self.parting.is_some()
-    }
 }
 
 impl PutBackArgs {
-    /// Fails if anything is left or unfinished. To run it again repeats nothing.
+    /// Fails unless every key is written in full, and every bucket compared.
     pub fn run(&self, args: &AdminArgs, client: &AdminClient) -> Result<ExitCode> {
-        let mut export = Export::load(&self.folder, |bucket, key| self.is_wanted(bucket, key))?;
+        let export = Export::load(&self.folder, self.only().unzip().0, |key| self.is_wanted(key))?;
+        let count = export.buckets.len();
+        ensure!(self.only.is_none() || count > 0, "nothing in the export matches --only");
         ensure!(
-            self.only.is_none() || !export.buckets.is_empty(),
-            "nothing in the export matches --only"
+            self.into.is_none() || count == 1,
+            "the export has {count} buckets of that name; leave out --into"
         );
-        let cluster = client.put_back()?.compare(&export.history)?;
-        let buckets = std::mem::take(&mut export.buckets);
-        let bar = ProgressBar::new(buckets.values().map(|keys| keys.len() as u64).sum());
         let sessions: Vec<_> =
             (0..KEYS_AT_ONCE).map(|_| client.put_back()).collect::<Result<_>>()?;
-        let outcome = Mutex::new(Outcome::default());
-        for (id, mut keys) in buckets {
-            let destination = self.destination(id, &export, &cluster);
-            // A delete says nothing of any other bucket than its own.
-            if !destination.as_ref().is_ok_and(|it| it.parting.is_some()) {
-                keys.retain(|_, it| !it.has_only_deletes());
-                keys.values_mut().for_each(|key| key.absent.retain(|it| !it.is_deleted()));
+        let mut outcomes = Vec::new();
+        for (&id, bucket) in &export.buckets {
+            let mut outcome = Outcome { bucket: bucket.name.clone(), ..Outcome::default() };
+            let disputed = bucket.keys.iter().filter(|it| it.1.lines.iter().any(|it| it.disputed));
+            outcome.disputed.extend(disputed.map(|(key, _)| key.clone()));
+            if !self.compare
+                && let Err(why) = self.write_bucket(&sessions, bucket, &mut outcome)
+            {
+                outcome.failures.push(format!("no key was written: {why:#}"));
             }
-            let destination = match destination {
-                Ok(destination) => destination,
-                Err(_) if keys.is_empty() => continue,
-                Err(why) => {
-                    outcome.lock().leave(keys.len(), why.to_string());
-                    continue;
-                }
-            };
-            let (bucket, queue) = (destination.name, Mutex::new(bar.wrap_iter(keys.iter())));
-            let work = |session| {
-                for (key, exported) in std::iter::from_fn(|| queue.lock().next()) {
-                    match self.put_back(session, &destination, key, exported) {
-                        Ok(Progress::PutBack) => outcome.lock().put_back += 1,
-                        Ok(Progress::AlreadyThere) if exported.has_only_deletes() => {}
-                        Ok(Progress::AlreadyThere) => outcome.lock().already_there += 1,
-                        Ok(Progress::Unfinished(how)) => {
-                            outcome.lock().unfinished.push(format!("{key:?} in {bucket}: {how}"))
-                        }
-                        Err(why) => {
-                            outcome.lock().leave(1, format!("{key:?} in {bucket}: {why:#}"))
-                        }
-                    }
-                }
-            };
-            std::thread::scope(|scope| {
-                sessions.iter().for_each(|it| drop(scope.spawn(|| work(it))))
-            });
+            let prefix = self.only().unzip().1.unwrap_or_default().into();
+            let question =
+                Comparison { disk: export.history.clone(), bucket: id, prefix, after: None };
+            match compare::differences(&sessions[0], question, &bucket.keys, |it| {
+                self.is_wanted(it)
+            }) {
+                Ok(differences) => outcome.differences = differences,
+                Err(why) => outcome.failures.push(format!("try again with --compare: {why:#}")),
+            }
+            let is_compared = outcome.differences.is_some();
+            if is_compared && (export.history.floors.is_none() || export.history.timeline.is_none())
+            {
+                let why = "the export cannot show older deletes, as the disk's index is damaged or \
+                           an earlier build made it";
+                outcome.failures.push(why.into());
+            }
+            outcomes.push(outcome);
         }
-        bar.finish_and_clear();
-        let mut outcome = outcome.into_inner();
-        outcome.reasons.sort();
-        outcome.unfinished.sort();
-        let Outcome { put_back, already_there, left, reasons, unfinished } = &outcome;
-        let mut text = String::from_iter(reasons.iter().map(|reason| format!("left: {reason}\n")));
-        text.extend(unfinished.iter().map(|how| format!("unfinished: {how}\n")));
-        text +=
-            &format!("Keys put back: {put_back}. Already there: {already_there}. Left: {left}.");
-        if !unfinished.is_empty() {
-            text += &format!(
-                " Unfinished: {}. Look at those now. To finish one may take --overwrite.",
-                unfinished.len()
-            );
-        }
-        args.show(&outcome, text)?;
-        Ok(if *left == 0 && unfinished.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        let mut text = String::new();
+        outcomes.iter().try_for_each(|it| it.describe(&mut text))?;
+        let put_back: usize = outcomes.iter().map(|it| it.put_back).sum();
+        let failures: usize = outcomes.iter().map(|it| it.failures.len()).sum();
+        args.show(&outcomes, format!("{text}Keys put back: {put_back}. Failures: {failures}."))?;
+        Ok(if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 
-    fn is_wanted(&self, bucket: Option<&str>, key: &str) -> bool {
-        self.only.as_deref().is_none_or(|only| {
-            let (name, prefix) = only.split_once('/').unwrap_or((only, ""));
-            bucket == Some(name) && if self.exact { key == prefix } else { key.starts_with(prefix) }
-        })
+    /// A bucket and a prefix.
+    fn only(&self) -> Option<(&str, &str)> {
+        self.only.as_deref().map(|only| only.split_once('/').unwrap_or((only, "")))
     }
 
-    /// Where the bucket with that `id` goes. None is created, as an export does not say who may use it.
-    fn destination<'a>(
-        &'a self,
-        id: u64,
-        export: &'a Export,
-        cluster: &'a Comparison,
-    ) -> Result<Destination<'a>> {
-        let bucket = &export.summary.buckets[&id];
-        let name = (self.into.as_ref().or(bucket.name.as_ref())).with_context(|| {
-            format!("bucket {id}: it has no name; write that into {SUMMARY_FILE}")
-        })?;
-        let was_removed = bucket.removed || cluster.removed_buckets.contains(&id);
-        ensure!(
-            self.leave.disputed || !was_removed,
-            "{name}: the exported bucket has been removed; to put its objects into another, add \
-             --disputed --only {name} --into BUCKET",
-            name = bucket.name.as_ref().unwrap_or(name)
-        );
-        let settings = match bucket {
-            ExportedBucket { has_object_lock: true, .. } => " and Object Lock",
-            ExportedBucket { has_versions: true, .. } => " and versioning",
-            _ => "",
+    fn is_wanted(&self, key: &str) -> bool {
+        let is_it = |(_, prefix)| if self.exact { key == prefix } else { key.starts_with(prefix) };
+        self.only().is_none_or(is_it)
+    }
+
+    fn write_bucket(
+        &self,
+        sessions: &[PutBackSession],
+        bucket: &Bucket,
+        outcome: &mut Outcome,
+    ) -> Result<()> {
+        let (keys, unsaved): (Vec<_>, Vec<_>) =
+            bucket.keys.iter().partition(|(_, it)| !it.lines.is_empty());
+        let losses = unsaved.into_iter().filter_map(|(key, it)| Some((key, it.lost_newest()?)));
+        outcome.failures.extend(losses.map(|(key, loss)| format!("{key:?}: {loss}")));
+        if keys.is_empty() {
+            ensure!(self.into.is_none(), "no object in the export matches --only");
+            return Ok(());
+        }
+        let destination = self.create(&sessions[0], bucket)?;
+        outcome.into = Some(destination.settings.name.clone());
+        let bar = ProgressBar::new(keys.len() as u64);
+        let (queue, outcome) = (Mutex::new(bar.wrap_iter(keys.into_iter())), Mutex::new(outcome));
+        let work = |session| {
+            for (key, exported) in std::iter::from_fn(|| queue.lock().next()) {
+                match self.write_key(session, &destination, exported) {
+                    Ok(()) => outcome.lock().put_back += 1,
+                    Err(why) => outcome.lock().failures.push(format!("{key:?}: {why:#}")),
+                }
+            }
         };
-        let depth = bucket.grouping_depth;
-        let &found = cluster.buckets.get(name).with_context(|| {
-            format!("{name}: there is no such bucket; create it, with a grouping depth of {depth}{settings}")
-        })?;
-        let is_chosen = self.into.is_some() || bucket.name != bucket.name_on_disk;
-        ensure!(
-            found == id || is_chosen || cluster.parting.is_none(),
-            "{name}: another bucket has that name now, and may be somebody else's; to put the \
-             objects into it or a third, add --only {name} --into BUCKET"
-        );
-        let parting = cluster.parting.as_ref().filter(|_| found == id);
-        Ok(Destination { name, id: found, parting, timeline: export.history.timeline.as_ref() })
+        std::thread::scope(|scope| sessions.iter().for_each(|it| drop(scope.spawn(|| work(it)))));
+        bar.finish_and_clear();
+        outcome.lock().failures.sort();
+        Ok(())
     }
 
-    /// An error means that the key is as it was.
-    fn put_back(
+    fn create(&self, session: &PutBackSession, bucket: &Bucket) -> Result<Destination> {
+        let lines = || bucket.keys.values().flat_map(|it| &it.lines);
+        let is_locked =
+            |it: &Line| it.description.as_ref().is_some_and(|it| it.lock != Default::default());
+        let has_lock = bucket.settings.has_object_lock || lines().any(is_locked);
+        let has_versions = has_lock
+            || bucket.settings.has_versions
+            || lines().any(|it| it.version_id != "null" || it.file.is_none());
+        let grouping_depth = bucket.settings.grouping_depth;
+        for nth in 1.. {
+            let name = self.into.clone().unwrap_or_else(|| name_of_copy(&bucket.name, nth));
+            let settings = NewBucket { name, grouping_depth, has_versions, has_lock };
+            match session.create(&settings)? {
+                Some(id) => return Ok(Destination { settings, id }),
+                None if self.into.is_some() => break,
+                None => {}
+            }
+        }
+        bail!("that bucket exists, and `put-back` writes only into a new one; choose another name")
+    }
+
+    /// Writes the key's versions, oldest first. Each write fails if a client has been quicker.
+    fn write_key(
         &self,
         session: &PutBackSession,
         bucket: &Destination,
-        key: &str,
         exported: &Exported,
-    ) -> Result<Progress> {
-        let held = session.holdings(bucket.name, key)?;
-        let Plan { steps, undone } = plan::make(exported, &held, bucket, self.leave)?;
+    ) -> Result<()> {
+        let lines = &exported.lines;
+        let is_whole =
+            |it: &Line| it.file.is_some() == (it.description.is_some() && it.sha256.is_some());
+        ensure!(lines.iter().all(is_whole), "the export has only its bytes; put them by hand");
         // The node checks each file too, but too late for the writes before it.
-        steps.iter().skip(1).try_for_each(|line| self.check_file(line))?;
-        let mut over = held.current.clone();
-        for (done, line) in steps.iter().enumerate() {
-            let object = line.description.clone().zip(line.sha256.clone());
+        lines.iter().skip(1).try_for_each(|line| self.check_file(line))?;
+        let mut over = None;
+        for (done, line) in lines.iter().enumerate() {
             let request = Request {
-                bucket: bucket.name.into(),
-                bucket_id: Some(bucket.id),
-                key: key.into(),
+                bucket: bucket.settings.name.clone(),
+                bucket_id: bucket.id,
+                key: line.key.clone(),
                 over,
-                keep_versions: held.keeps_versions,
-                object,
+                keep_versions: bucket.settings.has_versions,
+                object: line.description.clone().zip(line.sha256.clone()),
             };
             let written = self.open(line).and_then(|file| match file {
                 None => session.write(&request, io::empty()),
                 Some(file) => session.write(&request, file),
             });
             over = match written {
-                Ok(order) => order,
-                Err(why) if done == 0 && !why.is::<InDoubt>() => return Err(why),
-                Err(why) => return Ok(Progress::cut_short(&steps, done, &why)),
+                Err(why) if done > 0 || why.is::<InDoubt>() => {
+                    bail!(
+                        "only {done} of its {} versions are sure to be there: {why:#}",
+                        lines.len()
+                    )
+                }
+                written => written?,
             };
         }
-        Ok(match (steps.is_empty(), undone.is_empty()) {
-            (_, false) => Progress::Unfinished(undone.join("; ")),
-            (true, true) => Progress::AlreadyThere,
-            (false, true) => Progress::PutBack,
-        })
+        exported.lost_newest().map_or(Ok(()), |loss| bail!("{loss}, so an older one is current"))
     }
 
     /// A delete marker has no file.
@@ -264,19 +245,42 @@ impl PutBackArgs {
     }
 }
 
-impl Progress {
-    fn cut_short(steps: &[&Line], done: usize, why: &anyhow::Error) -> Self {
-        let current = steps[..done].last().map_or_else(String::new, |last| match &last.file {
-            Some(file) => format!(", which made the old version {file:?} current"),
-            None => ", which made an old delete marker current".into(),
-        });
-        Self::Unfinished(format!("wrote {done} of {} versions{current}; {why:#}", steps.len()))
+impl Outcome {
+    fn describe(&self, text: &mut String) -> std::fmt::Result {
+        let Self { bucket, put_back, .. } = self;
+        if let Some(into) = &self.into {
+            writeln!(text, "{bucket}: {put_back} keys are in the new bucket {into}")?;
+            if self.differences.is_none() && self.failures.is_empty() {
+                writeln!(text, "{bucket}: it has been removed, or was never in this cluster")?;
+            }
+        }
+        for Difference { kind, key, version_id } in self.differences.iter().flatten() {
+            writeln!(text, "{bucket}: {}: {key:?}, version {version_id}", kind.in_words())?;
+        }
+        for key in &self.disputed {
+            writeln!(text, "{bucket}: disputed on the disk, so it may have been deleted: {key:?}")?;
+        }
+        self.failures.iter().try_for_each(|why| writeln!(text, "{bucket}: FAILED: {why}"))
     }
 }
 
-impl Outcome {
-    fn leave(&mut self, keys: usize, reason: String) {
-        self.left += keys;
-        self.reasons.push(reason);
+/// For the `nth` copy of `bucket`.
+fn name_of_copy(bucket: &str, nth: u32) -> String {
+    let ending = if nth == 1 { "-put-back".into() } else { format!("-put-back-{nth}") };
+    let start = String::from_iter(bucket.chars().take(LONGEST_NAME_CHARS - ending.len()));
+    start.trim_end_matches('.').to_owned() + &ending
+}
+
+#[cfg(test)]
+mod tests {
+    use super::name_of_copy;
+
+    #[test]
+    fn the_copies_of_a_bucket_with_a_long_name_have_valid_names() {
+        for length in 1..62 {
+            let bucket = format!("{}.{}", "a".repeat(length), "b".repeat(62 - length));
+            let names = [1, 2, 10].map(|nth| name_of_copy(&bucket, nth));
+            assert!(names.iter().all(|it| cairn_s3::is_valid_bucket_name(it)), "{names:?}");
+        }
     }
 }

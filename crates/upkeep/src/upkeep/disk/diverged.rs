@@ -241,8 +241,8 @@ impl DiskOpener<'_> {
             "{label} has diverged: {why}. Save its objects with `cairn check-disk {path} --export \
              FOLDER`"
         );
-        let end = "run `cairn admin accept-survivors`, replace it, and put back the objects that you \
-                   need with `cairn admin put-back FOLDER`";
+        let end = "run `cairn admin accept-survivors`, replace it, and put its objects into new \
+                   buckets with `cairn admin put-back FOLDER`";
         match self.member(label, map) {
             None => format!("{what}. Then {end}"),
             Some(DiskId(number)) => {
