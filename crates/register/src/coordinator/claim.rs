@@ -377,6 +377,7 @@ impl<'a> Proposer<'a> {
             *written = Version { born: written.born, ..write.version };
         }
         match progress {
+            Progress::Due if self.awaits_acceptance(&claim)? => Err(Error::Unavailable),
             Progress::Due => Ok(claim),
             Progress::Done => {
                 // A write from before the first ballot may have failed before this one began, and

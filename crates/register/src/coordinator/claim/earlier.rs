@@ -64,7 +64,7 @@ impl Proposer<'_> {
                 progress => progress,
             };
             match progress {
-                Progress::Due if self.may_yet_be_disputed(&claim)? => {
+                Progress::Due if self.awaits_acceptance(&claim)? => {
                     return Err(Error::PossiblyStale);
                 }
                 Progress::Due => {}
@@ -125,17 +125,16 @@ impl Proposer<'_> {
         Ok(is_older(version.epoch) && !is_older(version.born_in()))
     }
 
-    /// A claim below a forgotten floor may have been finished, and its value deleted. A witness to that
-    /// need not have seen the claim until the doubt is accepted, and could not dispute a new commit.
-    fn may_yet_be_disputed(&self, claim: &Claim) -> Result<bool, Error> {
+    /// Whether `claim` is from before a doubt, and must not be finished until that is accepted. The members
+    /// may have lost a rival that was chosen in its place, which a new commit would outrank when it is
+    /// handed over. And one below a forgotten floor may have been finished, and its value deleted.
+    pub(super) fn awaits_acceptance(&self, claim: &Claim) -> Result<bool, Error> {
         let (route, map) = (self.coordinator.node.route(self.key)?, self.coordinator.node.map());
-        let is_old = claim
-            .write
-            .as_ref()
-            .is_some_and(|it| may_be_below_forgotten_floor(&map, self.key, it.version));
         // Not a bucket's own doubt, which never ends. All in it is read as possibly stale anyway.
-        let awaits_operator = map.partition(route.partition).is_some_and(|it| it.doubt.is_some());
-        Ok(is_old && route.doubt.is_some() && awaits_operator)
+        let doubt = map.partition(route.partition).and_then(|it| it.doubt);
+        Ok(claim.write.as_ref().zip(doubt).is_some_and(|(Write { version, .. }, doubt)| {
+            version.born_in() < doubt.0 || may_be_below_forgotten_floor(&map, self.key, *version)
+        }))
     }
 
     /// A claim that was lost in a partition's doubt was on a value that is doubted too.

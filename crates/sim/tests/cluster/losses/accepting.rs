@@ -7,7 +7,7 @@ use cairn_map::{Disk, Presence};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Drive, Hang, Message, REGISTRY};
-use cairn_sim::cluster::{Value, ms, until};
+use cairn_sim::cluster::{Crash, Value, ms, until};
 
 use crate::stage::*;
 
@@ -358,5 +358,30 @@ fn a_member_that_returns_after_the_others_have_merged_is_not_left_unmarked() {
         assert!(accepted.is_err() || stage.disk(C).behind.contains(PARTITION));
         drop(rounds);
         came_back.and(accept_in_the_end(&stage, value).await)
+    });
+}
+
+#[test]
+fn a_beaten_claim_is_not_finished_while_its_lost_rival_may_return() {
+    holds(async |stage| {
+        let (condition, unsent) = (stage.unchanged().await, stage.hold_commits([B, C], true));
+        drop(stage.client(WRITER).put_if(KEY, 200, condition));
+        stage.until_caught(&unsent, 2).await?;
+        sleep(ms(50)).await;
+        stage.machine(WRITER).crash(Crash::Power);
+        drop(unsent);
+        stage.machine(WRITER).start();
+        let old = [A, B, C].map(|node| (node, stage.snapshot(node)));
+        stage.machine(A).crash(Crash::Power);
+        let rival = stage.client(READER).put_if(KEY, 300, condition).await.expect("two are well");
+        stage.machine(A).start();
+        stage.until_whole().await?;
+        stage.let_reports_pass().await;
+        let new = stage.snapshot(B);
+        old.into_iter().for_each(|(node, image)| stage.bring_back(node, image));
+        until("it is in doubt", || stage.map().doubted().count() == 1).await?;
+        sleep(stage.layout.config.sweep_every * 10).await;
+        stage.bring_back(B, new);
+        accept_in_the_end(&stage, rival).await
     });
 }
