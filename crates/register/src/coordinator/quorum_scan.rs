@@ -68,14 +68,17 @@ impl QuorumScan {
         coordinator: &Registers,
         group: Option<&[u8]>,
         mut scan: Scan,
-        deadline: Instant,
+        mut deadline: Instant,
     ) -> Result<Self, Refusal> {
         let (node, blocked) = (&coordinator.node, &coordinator.blocked_partition.0);
         let suspect = blocked.lock().filter(|_| group.is_none());
         if let Some(id) = suspect {
             let (mut trial, limit) = (Pass::new(node.map(), Some([id].into())), 1);
+            let began = node.now();
             trial.ask(coordinator, &Scan { limit, ..scan.clone() }, 0, deadline).await?;
             blocked.lock().take_if(|it| *it == id);
+            // Or the pass could fail for want of that time, and bring on a trial for the next listing.
+            deadline = deadline + (node.now() - began);
         }
         let map = node.map();
         let only = group.and_then(|key| key::partition(&map, key)).map(|id| BTreeSet::from([id]));

@@ -599,3 +599,19 @@ fn a_new_epoch_does_not_void_the_pages_that_a_pass_has_finished() {
         expect_served(&stage, READER, "a-first").await
     });
 }
+
+#[test]
+fn a_version_that_one_member_has_served_gets_no_other_marked() {
+    holds(async |stage| {
+        let_it_settle(&stage).await;
+        let (a_is_away, _b_is_away) = (stage.cut(READER, [A]), stage.cut(READER, [B]));
+        stage.client(READER).get(KEY).await.expect("C answers alone");
+        drop(a_is_away);
+        sleep(ms(2000)).await;
+        let since = now();
+        expect_served(&stage, READER, KEY).await?;
+        let maps = stage.registry.maps_since(since);
+        assert!(maps.iter().all(|map| map.disks().all(|it| it.is_unmarked(PARTITION))));
+        Ok(())
+    });
+}

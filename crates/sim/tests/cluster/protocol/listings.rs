@@ -1,4 +1,4 @@
-//! Listings with a delimiter, while a disk still has objects that were deleted without it.
+//! Listings, beside a disk that has missed deletes or members that are slow.
 
 use cairn_cluster::ListQuery;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -82,5 +82,34 @@ fn a_listing_does_not_read_each_stale_key_singly() {
         let reads = trace::counted(READS);
         assert!(reads < DELETED / 2, "the listing has waited for a read of each stale key");
         Ok(())
+    });
+}
+
+#[test]
+fn the_trial_of_a_blocked_partition_leaves_the_listing_its_time() {
+    holds(async |stage| {
+        let list = || stage.client(READER).list(ListQuery { limit: 10, ..ListQuery::default() });
+        let away = stage.cut(READER, [A, B, C]);
+        list().await.expect_err("no member answers");
+        drop(away);
+        let hold_scans = |limit: fn(bool) -> bool| {
+            stage.network.hold(move |it| {
+                let is_wanted =
+                    |text: String| text.starts_with("Scan") && limit(text.contains("limit: 1,"));
+                it.from == READER && is_wanted((it.text)())
+            })
+        };
+        let holds = [hold_scans(|is_trial| is_trial), hold_scans(|is_trial| !is_trial)];
+        let delays = async {
+            for hold in holds {
+                stage.until_caught(&hold, 3).await?;
+                sleep(stage.layout.config.quorum_timeout * 3 / 5).await;
+                hold.release();
+            }
+            Ok(())
+        };
+        let (listed, delayed) = futures::join!(list(), delays);
+        listed.expect("each of the two has ended in time");
+        delayed
     });
 }
