@@ -27,6 +27,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Two clocks that stood still in an outage end locks and expire new objects](two-clocks-that-stood-still-end-a-lock.md) | **open** |
 | [A bucket that is removed after a false `trust-registry` takes its hidden objects along](a-bucket-removed-after-a-false-word.md) | fixed |
 | [An image that comes after `accept-survivors` loses objects if the floor rises during its hand-over](a-late-image-skips-objects.md) | fixed |
+| [A claim that had lost is finished in a doubt, and replaces the write that had won](a-beaten-claim-is-finished-in-a-doubt.md) | fixed |
 | [A version that was given up covers a later conditional put](a-kept-version-covers-a-conditional-put.md) | fixed |
 | [A drive that takes no writes hands nothing over, and its last copies are given up](a-drive-that-takes-no-writes-hands-nothing-over.md) | fixed |
 | [`mv` on s3fs destroys a file when its long copy fails](open-xml-misleads-s3fs.md) | fixed |
@@ -222,8 +223,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [A reader's marks void its own listing from one member](a-reader-voids-its-own-lone-listing.md) | **open** |
-| [A listing spends its time on the trial of a blocked partition](a-listing-spends-its-time-on-a-trial.md) | **open** |
+| [A reader's marks void its own listing from one member](a-reader-voids-its-own-lone-listing.md) | **partly fixed** |
+| [A listing spends its time on the trial of a blocked partition](a-listing-spends-its-time-on-a-trial.md) | fixed |
 | [A node crashes if a disk is removed while a read waits](a-read-asks-a-removed-disk.md) | fixed |
 | [A node is "safe to stop" before a restarted peer can serve conditional writes](safe-to-stop-before-a-comparison.md) | open |
 | [A long copy is answered with no version ids](a-long-copy-names-no-version.md) | open |
@@ -463,10 +464,11 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The oracle misses a lapsed put that a claim on another version has passed over](a-lapsed-put-is-passed-over-by-name.md) | fixed |
 | [The oracle takes an older mode for a record of a newer one](the-oracle-takes-an-older-mode-for-a-record.md) | fixed |
 | [The oracle misses the loss of a mode that was outdated first](the-oracle-misses-the-loss-of-an-outdated-mode.md) | fixed |
+| [The oracle counts flushes to see whether a mode was lost](the-oracle-counts-flushes-to-see-a-lost-mode.md) | fixed |
 | [The oracle misses rot between a start and an opening](the-oracle-misses-rot-between-a-start-and-an-opening.md) | fixed |
 | [The oracle forgets which member a failed put was waiting for](the-oracle-forgets-who-was-awaited.md) | fixed |
 | [The oracle counts on a drive that its cache masks](the-oracle-counts-on-a-drive-that-its-cache-masks.md) | fixed |
-| [The checker of versions does not finish one history](a-history-that-the-checker-cannot-finish.md) | **open** |
+| [The checker of versions does not finish one history](a-history-that-the-checker-cannot-finish.md) | **partly fixed** |
 | [The oracle fails a second try at a settled key that it never made](a-second-try-that-never-asks.md) | fixed |
 | [The oracle takes a salvaged delete marker for a value](a-salvaged-marker-counts-as-a-value.md) | fixed |
 | [The oracle counts a joining disk as a voter](a-joining-disk-counts-as-a-voter.md) | fixed |

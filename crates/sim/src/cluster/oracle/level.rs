@@ -6,7 +6,7 @@ use std::time::Duration;
 use cairn_map::{CatalogEntry, Level};
 
 use super::Excuse;
-use super::records::{has_record, was_every_record_lost};
+use super::records::{drives_that_flushed, was_every_record_lost};
 use crate::Violation;
 use crate::cluster::World;
 use crate::cluster::machinery::executor;
@@ -28,8 +28,7 @@ impl PromisedLevel {
         let Some((promised, asked)) = promised.filter(|it| level < it.0) else { return Ok(()) };
         let (span, is_record) =
             ((asked, executor::now()), |it: &_| *it == CatalogEntry::Level(promised));
-        let mut states = world.drives().flat_map(|(_, drive)| drive.past());
-        if states.any(|it| has_record(&it, is_record))
+        if drives_that_flushed(world, span.1, is_record) > 0
             && was_every_record_lost(world, span, is_record)
         {
             Excuse::LostWithoutRecord.invoke();

@@ -6,11 +6,11 @@ use cairn_cluster::notes::{CatalogPiece, Note};
 use cairn_map::{CatalogEntry, Map};
 use cairn_store::Key;
 
-use crate::cluster::machinery::{Contents, Drive};
+use crate::cluster::machinery::{Autopsy, Drive};
 use crate::cluster::{Machine, World};
 
 /// The entry of a disk's catalog that `key` is, unless that is long.
-pub(super) fn catalog_entry(key: &Key) -> Option<CatalogEntry> {
+fn catalog_entry(key: &Key) -> Option<CatalogEntry> {
     postcard::from_bytes(key.strip_prefix(&CatalogPiece::key(&Key::new())[..])?).ok()
 }
 
@@ -23,7 +23,7 @@ pub(super) fn was_every_record_lost(
 ) -> bool {
     let is_on_no_drive = |drive: &Drive, at| {
         let states = drive.between(since, at);
-        let last = states.iter().rposition(|it| has_record(it, &is_record));
+        let last = states.iter().rposition(|it| has_record(&it.autopsy(), &is_record));
         last.is_none_or(|last| states.get(last + 1).is_some_and(|it| it.is_spoilt()))
     };
     let lacks_it = |map: &Map| !map.catalog().any(|it| is_record(&it));
@@ -48,7 +48,19 @@ pub(super) fn was_every_record_lost(
     })
 }
 
-/// Whether `state` of a drive has an entry that `is_record`.
-pub(super) fn has_record(state: &Contents, is_record: impl Fn(&CatalogEntry) -> bool) -> bool {
-    state.autopsy().entries.keys().filter_map(catalog_entry).any(|it| is_record(&it))
+/// How many drives had flushed an entry that `is_record` by `time`, even if rot hid it at once.
+pub(super) fn drives_that_flushed(
+    world: &World,
+    time: Duration,
+    is_record: impl Fn(&CatalogEntry) -> bool,
+) -> usize {
+    let has_flushed = |drive: &Drive| {
+        let states = drive.between(Duration::ZERO, time);
+        states.iter().rev().any(|it| has_record(&it.in_use(), &is_record))
+    };
+    world.drives().filter(|(_, drive)| has_flushed(drive)).count()
+}
+
+fn has_record(autopsy: &Autopsy, is_record: impl Fn(&CatalogEntry) -> bool) -> bool {
+    autopsy.entries.keys().filter_map(catalog_entry).any(|it| is_record(&it))
 }

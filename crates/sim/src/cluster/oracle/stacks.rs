@@ -4,6 +4,7 @@
 //! spans a name's registers, and leaves one out from the moment at which a limit applies to it.
 
 use std::cell::RefCell;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,10 +20,10 @@ use parking_lot::Mutex;
 use super::Excuse;
 use super::history::time;
 use super::limits::{Limits, Write};
-use super::records::{catalog_entry, was_every_record_lost};
+use super::records::{drives_that_flushed, was_every_record_lost};
 use crate::Violation;
-use crate::cluster::machinery::{Contents, Drive, executor, trace};
-use crate::cluster::{Machine, Value, World};
+use crate::cluster::machinery::{executor, trace};
+use crate::cluster::{Value, World};
 
 /// A version's position, which prints more briefly.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -226,8 +227,7 @@ fn check_across_lost_modes(
                 return false;
             };
             let until = time(violation.at.min(world.history.tick()));
-            has_all_gone_back(world, time(it.start), until, |it| is_record_of(*mode, null, it))
-                && was_mode_lost(world, null, *mode, time(it.start)..time(end), until)
+            was_mode_lost(world, null, *mode, time(it.start)..time(end), until)
         };
         let Some(change) = history.operations.iter_mut().rfind(is_lost) else {
             return Err(violation);
@@ -240,44 +240,9 @@ fn check_across_lost_modes(
     Ok(())
 }
 
-/// Whether, between two times, the registry was lost, and each drive has died or lost all that it had
-/// flushed since the first. One that was blank or not yet added until that loss had nothing to lose.
-/// Nor had one whose node was down from the first time until that loss, if it has flushed no key since
-/// that `is_record` of the change.
-fn has_all_gone_back(
-    world: &World,
-    since: Duration,
-    until: Duration,
-    is_record: impl Fn(&CatalogEntry) -> bool,
-) -> bool {
-    let was_never_told = |machine: &Machine, drive: &Drive| {
-        let next_start = machine.starts().into_iter().find(|it| it.at > since);
-        let records = |it: &Contents| {
-            BTreeSet::from_iter(
-                it.in_use().entries.keys().filter_map(catalog_entry).filter(&is_record),
-            )
-        };
-        let states = drive.between(since, until);
-        next_start.is_some_and(|it| it.down_since < since && world.registry.was_lost(since, it.at))
-            && states[1..].iter().all(|it| records(it).is_subset(&records(&states[0])))
-    };
-    let has_gone_back = |drive: &Drive| {
-        let states = drive.between(since, until);
-        let flushes = |it: &Contents| it.outline().opened.map(|it| it.flush_count);
-        let first_use = states.iter().find(|it| flushes(it).is_some());
-        first_use.is_none_or(|it| world.registry.was_lost(since, it.since))
-            || states[1..].iter().any(|it| it.by_fault && flushes(it) <= flushes(&states[0]))
-    };
-    since < until
-        && world.registry.was_lost(since, until)
-        && world.drives().all(|(machine, drive)| {
-            machine.is_dead() || has_gone_back(&drive) || was_never_told(&machine, &drive)
-        })
-}
-
-/// Whether, by `until`, faults had taken every record of a `change` to `mode`. An entry from before it
-/// is no such record, even with the same mode. A drive erases the record once it has an entry that
-/// outdates it, and then faults must have taken every one of those too.
+/// Whether two drives had flushed a record of a `change` to `mode` when that was acknowledged, and faults
+/// had taken every record by `until`. An entry from before the change is no record of it, even with the
+/// same mode. One that outdates it takes its place on a drive, and then faults must have taken those too.
 fn was_mode_lost(
     world: &World,
     null: &Key,
@@ -285,6 +250,9 @@ fn was_mode_lost(
     change: Range<Duration>,
     until: Duration,
 ) -> bool {
+    if !world.registry.was_lost(change.start, until) {
+        return false;
+    }
     let revisions = world.registry.revisions();
     let entries_within = |span: Range<Duration>| {
         let revisions = revisions.iter().filter(|it| span.contains(&it.at));
@@ -297,7 +265,9 @@ fn was_mode_lost(
     let were_lost = |is_it: &dyn Fn(&CatalogEntry) -> bool| {
         was_every_record_lost(world, (change.start, until), |it| is_it(it) && !earlier.contains(it))
     };
-    were_lost(&|it| is_record_of(mode, null, it)) || were_lost(&|it| ends_a_mode(null, it))
+    let is_as_new = |it: &CatalogEntry| ends_a_mode(null, it) && !earlier.contains(it);
+    drives_that_flushed(world, change.end, is_as_new) > 1
+        && (were_lost(&|it| is_record_of(mode, null, it)) || were_lost(&|it| ends_a_mode(null, it)))
 }
 
 /// Whether `entry` has any mode for the bucket of `null`, or its removal.
@@ -327,12 +297,17 @@ fn check_within_limits(
 ) -> Result<(), model::Violation<Rank>> {
     let mut lapses = Lapses::new();
     while let Err(violation) = check_between_lapses(history, &lapses) {
-        let mut new = violation.ids.iter().rev().filter(|id| !lapses.contains_key(id));
-        let Some(&id) = new.next() else { return Err(violation) };
-        let lapse = first_lapse(world, &key::register(null, version_id(id)));
-        tracing::info!("{id:?} has lapsed: {lapse:?}");
-        lapse.iter().filter(|it| it.0 <= violation.at).for_each(|it| it.1.invoke());
-        lapses.insert(id, lapse);
+        // Only a lapse can change the verdict, and each search may take seconds.
+        let has_lapsed = |&id: &Id<Rank>| {
+            let Entry::Vacant(new) = lapses.entry(id) else { return false };
+            let lapse = first_lapse(world, &key::register(null, version_id(id)));
+            tracing::info!("{id:?} has lapsed: {lapse:?}");
+            lapse.iter().filter(|it| it.0 <= violation.at).for_each(|it| it.1.invoke());
+            new.insert(lapse).is_some()
+        };
+        if !violation.ids.iter().rev().any(has_lapsed) {
+            return Err(violation);
+        }
     }
     Ok(())
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::REGISTRY;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Cut, Excuse};
+use cairn_sim::cluster::{Crash, Cut, Excuse, until};
 use cairn_store::Key;
 use futures::future::{Either, join_all, select};
 
@@ -158,6 +158,29 @@ fn a_mode_is_forgotten_only_if_every_drive_that_flushed_it_goes_back() {
         });
         assert_eq!(counters.get(Excuse::LostWithoutRecord.counter()) > 0, was_down);
     }
+}
+
+/// What counts is whether a drive has the mode, and not how often it has flushed.
+#[test]
+fn a_mode_is_forgotten_if_a_drive_goes_forward_to_before_it() {
+    let counters = holds_with(with_versions, async |stage| {
+        let oldest = stage.snapshot(C);
+        for _ in 0..100 {
+            stage.put().await?;
+        }
+        let backup = Backup::of(&stage).await;
+        let images = [A, B, C].map(|node| (node, stage.snapshot(node)));
+        stage.machine(C).crash(Crash::Power);
+        stage.bring_back(C, oldest);
+        until("C serves", || stage.replica(&stage.disk(C)).is_some()).await?;
+        stage.set_mode(Versioning::Enabled).await;
+        images.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+        backup.rebuild(&stage).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.add().await.id, VersionId::Null);
+        Ok(())
+    });
+    assert!(counters.get(Excuse::LostWithoutRecord.counter()) > 0, "{counters}");
 }
 
 /// The oracle's excuse for that must not cover a drive that has the mode and is not listened to.
