@@ -25,7 +25,7 @@ Only the last was built, so the others have no figures.
 Each disk already [learns which of its versions are committed](one-copy-stays-readable.md), and says so to `AreCommitted`. If that was so before the move, a quorum had the version when the round began. If it came later, settling counted the joiner too.
 A get now asks the members that hold the version, if the joiner may lack it. One yes is enough, and the coordinator remembers it.
 
-The answer would justify skipping any seat. It is used only for the joiner, so that nothing changes for members, whose marks also guard against restores.
+The answer would justify skipping any seat. It was at first used only for the joiner, as the marks of members also guard against restores. It now [spares a silent member too](bugs/a-reader-voids-its-own-lone-listing.md).
 
 ## What it gains
 

@@ -223,7 +223,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [A reader's marks void its own listing from one member](a-reader-voids-its-own-lone-listing.md) | **partly fixed** |
+| [A reader's marks void its own reads](a-reader-voids-its-own-lone-listing.md) | fixed |
 | [A listing spends its time on the trial of a blocked partition](a-listing-spends-its-time-on-a-trial.md) | fixed |
 | [A node crashes if a disk is removed while a read waits](a-read-asks-a-removed-disk.md) | fixed |
 | [A node is "safe to stop" before a restarted peer can serve conditional writes](safe-to-stop-before-a-comparison.md) | open |

@@ -142,7 +142,7 @@ pub enum Rule {
     VersioningInCatalogs,
     /// One member does not answer alone if a node in reach has seen more than the registry has.
     LoneReadsHearTheNodes,
-    /// A read does without the joining disk only if a member has settled the version.
+    /// A read does without the joining disk, or a silent member that has no mark, only if a member has settled the version.
     OnlySettledVersionsSkipTheJoiner,
     /// Lifecycle rules judge ages by the lower median of several clocks.
     ExpiryByClusterTime,

@@ -20,7 +20,7 @@ pub enum Action {
     Refresh(usize),
     /// A get that has heard one member reads the registry, and ends.
     AnswerAlone(usize),
-    /// During a move, a member tells a get that it has settled the version.
+    /// A member tells a get that it has settled the version.
     AskIfSettled(usize, Disk),
 
     /// A disk flushes of its own accord.

@@ -50,7 +50,7 @@ impl World {
                             _ => actions.push(Action::Store(client, disk)),
                         }
                     }
-                    if *phase == Phase::ReadRepairing && view.entry.moving.is_some() {
+                    if *phase == Phase::ReadRepairing {
                         let members = view.seats().iter().filter(|&disk| holders.contains(disk));
                         actions.extend(members.map(|disk| Action::AskIfSettled(client, disk)));
                     }
@@ -106,7 +106,7 @@ impl World {
         let is_settled = self[disk].has_settled(attempt.record)
             || !self.obeys(Rule::OnlySettledVersionsSkipTheJoiner);
         (is_settled && !self[disk].destroyed).then_some(())?;
-        self.advance(client, Attempt { skips_joiner: true, ..attempt })
+        self.advance(client, Attempt { is_settled: true, ..attempt })
     }
 
     pub(crate) fn write(&mut self, client: usize, disk: Disk, flush: bool) -> Option<()> {
@@ -214,9 +214,8 @@ impl World {
         let is_young = record.is_some_and(|record| record.epoch >= view.floor);
         match is_young && self.obeys(Rule::ReadsNeedEverySeat) {
             _ if !self.obeys(Rule::ReadRepair) => true,
-            true if attempt.skips_joiner => view.is_committed_by_members(holders),
-            true => view.is_committed(holders),
-            false => view.is_write_quorum(holders),
+            true if !attempt.is_settled => view.is_committed(holders),
+            _ => view.is_write_quorum(holders),
         }
     }
 

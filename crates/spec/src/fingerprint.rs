@@ -146,7 +146,7 @@ impl<'a> Print<'a> {
             std::mem::discriminant(client).hash(out);
             if let Client::Busy(attempt) = client {
                 (attempt.phase, attempt.highest, self.holding(attempt.record)).hash(out);
-                attempt.skips_joiner.hash(out);
+                attempt.is_settled.hash(out);
             }
         }
     }

@@ -29,8 +29,8 @@ pub(crate) struct Attempt {
     pub heard: Disks,
     /// Those that have said that `record`, or something newer, is durable.
     pub holders: Disks,
-    /// Whether a member has said that `record` is committed, so that a joining disk need not have it.
-    pub skips_joiner: bool,
+    /// Whether a member has said that `record` is committed, so that a quorum is enough.
+    pub is_settled: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -52,7 +52,7 @@ impl Phase {
 impl Attempt {
     pub fn new(request: Request, view: Arc<View>, phase: Phase, record: Holding) -> Self {
         let (heard, holders) = Default::default();
-        Self { request, view, phase, record, highest: 0, heard, holders, skips_joiner: false }
+        Self { request, view, phase, record, highest: 0, heard, holders, is_settled: false }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Deref;
 
-use cairn_map::{Map, Member, Members, Partition, PartitionId, REPLICAS};
+use cairn_map::{Map, Member, Members, Partition, PartitionId};
 
 use crate::{Disk, Disks};
 
@@ -58,12 +58,6 @@ impl View {
     /// Whether a write may be acknowledged that only `disks` have flushed.
     pub fn is_committed(&self, disks: Disks) -> bool {
         self.is_write_quorum(disks) && self.disks.iter().all(|it| it.excused || among(disks, it))
-    }
-
-    /// The same, but a joining disk is needed only for the quorum.
-    pub fn is_committed_by_members(&self, disks: Disks) -> bool {
-        let mut members = self.disks[..REPLICAS].iter();
-        self.is_write_quorum(disks) && members.all(|it| it.excused || among(disks, it))
     }
 
     /// Its members and the disk that is joining, unless they are lost.

@@ -56,6 +56,12 @@ impl<'a> StragglerWait<'a> {
         self.deadlines.allow_for_body(&self.coordinator.node.config, quorum_took, deadline);
     }
 
+    /// Whether the [next](Self::next) wait may end in a record.
+    pub fn may_record(&self, lacking: &Lacking) -> bool {
+        self.coordinator.node.now() >= self.deadlines.suspect
+            || lacking.iter().any(|(_, refusal)| refusal.is_some())
+    }
+
     /// The next answer, or `None` if the caller should look again at who is `lacking`.
     ///
     /// Once a record is made the request starts over under it, so that the members which hold the
@@ -73,7 +79,7 @@ impl<'a> StragglerWait<'a> {
         if let Some(stale) = refusals.find(|refusal| matches!(refusal, Refusal::Stale(_))) {
             return Err(stale);
         }
-        if now < suspect && !is_refused {
+        if !self.may_record(lacking) {
             return Ok(answer(calls.next(suspect).await));
         }
 

@@ -30,20 +30,34 @@ impl QuorumRead<'_> {
 
     /// Finishes what the writer of `stat` may have left undone: a quorum has it, and every other
     /// seat must get it too, or be put on record as behind.
+    ///
+    /// A disk that is well begins an epoch to clear such a record, which starts this read over. So before
+    /// one that is silent gets it, the others are asked whether the writer has left anything undone.
     pub(super) async fn await_the_rest(&mut self, stat: Stat) -> Result<(), Refusal> {
-        let skips_joiner = self.may_lack(JOINER, stat) && Box::pin(self.is_settled(stat)).await;
+        let mut is_settled = None;
+        if self.may_lack(JOINER, stat) {
+            is_settled = Some(Box::pin(self.is_settled(stat)).await);
+        }
         let mut stragglers = StragglerWait::new(self.coordinator, Duration::ZERO, self.deadline);
         loop {
             let (route, holding) = (&self.calls.route, Some(stat));
             let lacking = self.tally.lacking(route, &holding);
-            let lacking = lacking.filter(|&seat| !(skips_joiner && seat == JOINER));
+            let is_skipped = |seat| {
+                is_settled == Some(true) && (seat == JOINER || !self.tally.has_answered(seat))
+            };
+            let lacking = lacking.filter(|&seat| !is_skipped(seat));
             let lacking: Lacking = lacking.map(|seat| (seat, self.asked[seat].refusal)).collect();
             if lacking.is_empty() {
                 // Votes on a name's top say less of its register than a member that has settled it.
                 let register = self.calls.register_of(self.key, stat.version);
-                let key = if skips_joiner { register } else { self.key };
+                let key = if is_settled == Some(true) { register } else { self.key };
                 self.coordinator.committed.insert(key, stat.version);
                 return Ok(());
+            }
+            let is_any_silent = lacking.iter().any(|it| !self.tally.has_answered(it.0));
+            if is_settled.is_none() && is_any_silent && stragglers.may_record(&lacking) {
+                is_settled = Some(Box::pin(self.is_settled(stat)).await);
+                continue;
             }
             for &(seat, _) in &lacking {
                 if self.tally.has_answered(seat) {
@@ -64,8 +78,8 @@ impl QuorumRead<'_> {
         self.tally.lacking(&self.calls.route, &Some(stat)).any(|lacking| lacking == seat)
     }
 
-    /// Whether a member knows `stat` to be committed. A joining disk then has it by the end of its
-    /// round, or is marked as behind. Any other version may be a failed put that the round has missed.
+    /// Whether a member knows `stat` to be committed. Every other then has it or is marked as behind, and
+    /// so is a joining disk by the end of its round. Any other version may be a failed put.
     async fn is_settled(&mut self, stat: Stat) -> bool {
         let (coordinator, node, map) = (self.coordinator, &self.calls.node, &self.calls.node.map());
         if !map.obeys(Rule::OnlySettledVersionsSkipTheJoiner) {
@@ -80,7 +94,7 @@ impl QuorumRead<'_> {
         let limit = patience(&node.config).min(self.deadline - node.now());
         let is_settled = node.env.runtime.within(limit, any_knows).await == Some(true);
         if is_settled {
-            tracing::debug!(path = "read-without-joiner");
+            tracing::debug!(path = "read-of-settled-version");
         }
         is_settled
     }

@@ -80,10 +80,6 @@ impl QuorumRead<'_> {
             }
         }
         drop(quorum);
-        // Or the next read, if it finds a quorum, would mark the third member for it.
-        if let Some((register, version)) = &entry {
-            coordinator.committed.insert(register, *version);
-        }
         self.fetch_alone(seat, holding).await
     }
 

@@ -601,17 +601,29 @@ fn a_new_epoch_does_not_void_the_pages_that_a_pass_has_finished() {
 }
 
 #[test]
-fn a_version_that_one_member_has_served_gets_no_other_marked() {
+fn a_read_of_a_settled_version_marks_no_silent_member() {
     holds(async |stage| {
         let_it_settle(&stage).await;
-        let (a_is_away, _b_is_away) = (stage.cut(READER, [A]), stage.cut(READER, [B]));
-        stage.client(READER).get(KEY).await.expect("C answers alone");
-        drop(a_is_away);
-        sleep(ms(2000)).await;
-        let since = now();
+        let (since, _silence) = (now(), stage.hold(READER, [B], ""));
         expect_served(&stage, READER, KEY).await?;
         let maps = stage.registry.maps_since(since);
         assert!(maps.iter().all(|map| map.disks().all(|it| it.is_unmarked(PARTITION))));
+        Ok(())
+    });
+}
+
+#[test]
+fn but_one_of_a_put_that_has_failed_without_it_does() {
+    holds_thanks_to(Rule::OnlySettledVersionsSkipTheJoiner, async |stage| {
+        let _silence = [A, B, WRITER, READER].map(|it| stage.hold(it, [C], ""));
+        let _no_round = stage.hold_rounds(C);
+        let no_marks = [A, B, WRITER].map(|it| stage.hold_change(it, "MarkBehind"));
+        stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 100).await.ok();
+        stage.restart(WRITER);
+        stage.client(READER).get(KEY).await.expect("two have it");
+        stage.wipe_a_and_b();
+        drop((_silence, no_marks));
+        stage.probe().await;
         Ok(())
     });
 }

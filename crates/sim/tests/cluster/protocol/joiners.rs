@@ -8,7 +8,7 @@ use cairn_sim::cluster::{Layout, ms, until};
 
 use crate::stage::*;
 
-const SKIPPED: &str = "read-without-joiner";
+const SKIPPED: &str = "read-of-settled-version";
 
 /// So that the floor does not pass the scene's versions.
 fn seldom_sealed(layout: &mut Layout) {
