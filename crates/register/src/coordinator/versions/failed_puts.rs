@@ -12,7 +12,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use cairn_map::{DiskId, Rule};
-use cairn_store::{Key, Stat};
+use cairn_store::{Key, Stat, Version};
 use futures::future::join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -30,6 +30,12 @@ const SEARCHES_AT_ONCE: usize = 16;
 
 /// The disks whose pages a comparison is waiting for.
 type Awaited = Mutex<Vec<DiskId>>;
+
+/// Whether a claim may have written `version` to the register `id`. Only a plain put of a version with an
+/// id is sure to be none. A plain put of the null version may have replaced what a claim wrote.
+pub fn shows_a_claim(id: VersionId, version: Version) -> bool {
+    !matches!(id, VersionId::Own(it) if it.step == 0 && version.step == 0)
+}
 
 impl Registers {
     /// [Surfaces](Self::surface) the `sought` writes of every version of a name, for a claim that may be
@@ -114,43 +120,57 @@ impl Registers {
     /// Whether a claim on another version of its name has come after `ours`, a write of `register` that
     /// two voters lack. That claim found it absent, so it had failed and must stay so.
     ///
-    /// Any entry that was born later shows that, but for a plain put of a version with an id. A plain put
-    /// of the null version may have replaced such an entry.
-    ///
-    /// That there is none takes two voters, or the word of the marks, or of `all_that_are_left`.
+    /// That there is none takes two voters, or the word of the marks, or of `all_that_are_left`. In a
+    /// doubt only the last will do.
     pub async fn is_passed_over(
         self: &Arc<Self>,
         register: &Key,
         ours: Stat,
         all_that_are_left: Option<&[DiskId]>,
     ) -> Result<bool, Refusal> {
-        let (route, null) = (self.node.route(register)?, key::null_of(register));
+        let route = self.node.route(register)?;
         let is_versioned = route.versioning.has_versions() && key::is_written_by_claims(register);
-        if !is_versioned || route.doubt.is_some() || !self.obeys(Rule::VetHandOversByName) {
+        let can_tell = route.doubt.is_none() || all_that_are_left.is_some();
+        if !is_versioned || !can_tell || !self.obeys(Rule::VetHandOversByName) {
             return Ok(false);
         }
         let mut is_found = false;
-        let mut look = |id, tally: &Tally| {
+        let look = |id, tally: &Tally| {
             let is_later = |Stat { version, .. }| {
-                let is_plain =
-                    matches!(id, VersionId::Own(it) if it.step == 0 && version.step == 0);
-                version.born_in() > ours.version.born_in() && !is_plain
+                version.born_in() > ours.version.born_in() && shows_a_claim(id, version)
             };
             is_found |= id != key::version_id(register) && tally.reports().flatten().any(is_later);
             if is_found { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         };
-        let has_voters = route.is_read_quorum(|_| true);
+        let has_voters = route.is_read_quorum(|_| true) && route.doubt.is_none();
         let is_asked = |&seat: &Seat| route.disks[seat].votes || !has_voters;
-        let mut seats = Vec::from_iter(route.seats().filter(is_asked));
-        for range in [null.clone()..key::successor(&null), key::versions_of(&null)] {
-            seats = self.compare(&route, seats, range, &Awaited::default(), &mut look).await;
-        }
+        let asked = Vec::from_iter(route.seats().filter(is_asked));
+        let seats = self.compare_name(&route, asked, register, look).await;
         let heard = Vec::from_iter(seats.iter().map(|&seat| route.disks[seat].disk));
         let is_sure = is_found
             || all_that_are_left.is_some_and(|all| all.iter().all(|it| heard.contains(it)))
-            || route.is_read_quorum(|seat| seats.contains(&seat))
-            || (!has_voters && self.node.peek_map().have_every_write(route.partition, &heard));
+            || (has_voters && route.is_read_quorum(|seat| seats.contains(&seat)))
+            || (!has_voters
+                && route.doubt.is_none()
+                && self.node.peek_map().have_every_write(route.partition, &heard));
         is_sure.then_some(is_found).ok_or(Refusal::Unreachable)
+    }
+
+    /// Shows `visit` what `seats` have of each register of the name that `register` belongs to, and gives
+    /// those that kept answering. A member answers even if it has no vote, or is vetting its writes.
+    pub async fn compare_name(
+        &self,
+        route: &Route,
+        mut seats: Vec<Seat>,
+        register: &Key,
+        mut visit: impl FnMut(VersionId, &Tally) -> ControlFlow<()>,
+    ) -> Vec<Seat> {
+        let null = key::null_of(register);
+        let versions = route.versioning.has_versions().then(|| key::versions_of(&null));
+        for range in [null.clone()..key::successor(&null)].into_iter().chain(versions) {
+            seats = self.compare(route, seats, range, &Awaited::default(), &mut visit).await;
+        }
+        seats
     }
 
     /// Shows `visit` what `seats` have of each register in `range`, and gives those that kept answering.

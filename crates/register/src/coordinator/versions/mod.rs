@@ -21,6 +21,7 @@ pub mod walk;
 use cairn_map::Rule;
 
 pub use self::claims::{Placement, marker};
+pub use self::failed_puts::shows_a_claim;
 use crate::{Registers, key};
 
 impl Registers {

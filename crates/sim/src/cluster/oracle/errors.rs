@@ -250,7 +250,7 @@ pub fn is_rightly_disputed(world: &World, key: &Key) -> bool {
         || has_failed || live.is_some_and(|it| has_a_drive_lost(world, key, it.version));
     let excuse = match has_cause {
         true => Some(excuse),
-        false if seems_failed() && was_passed_over_unprovably(world, key, disputed) => {
+        false if was_passed_over_unprovably(world, key, disputed, seems_failed()) => {
             Some(Excuse::DisputedFailedPut)
         }
         false => (may_have_been_given_up(world, key, disputed)
@@ -273,9 +273,15 @@ fn has_a_drive_lost(world: &World, key: &Key, version: Version) -> bool {
     })
 }
 
-/// Whether a claim on another version of its name came after `version` of `register`, and fewer than two
-/// members had a vote at some time after that claim, none of them known to have every write.
-fn was_passed_over_unprovably(world: &World, register: &Key, version: Version) -> bool {
+/// Whether a claim on another version of its name came after `version` of `register`, and at some time
+/// after that claim its partition was in doubt, or fewer than two members had a vote, none of them known
+/// to have every write. Unless it `seems_failed` anyway, at most one member must have had it then.
+fn was_passed_over_unprovably(
+    world: &World,
+    register: &Key,
+    version: Version,
+    seems_failed: bool,
+) -> bool {
     let lacks_voters = |map: &Map| {
         let Some(id) = key::partition(map, register) else { return false };
         map.members(id).is_some_and(|members| {
@@ -284,8 +290,23 @@ fn was_passed_over_unprovably(world: &World, register: &Key, version: Version) -
             !members.is_quorum(|it| it.votes) && !map.have_every_write(id, &voters)
         })
     };
+    let is_in_doubt =
+        |map: &Map| key::partition(map, register).and_then(|id| map.partition(id)?.doubt).is_some();
+    let copies = Copies::of(world, register);
+    let is_lone = |Revision { at, map, .. }: &Revision| {
+        let members = world.members_for(map, register).into_iter().filter(|it| !it.is_gone());
+        let members = Vec::from_iter(members.map(|it| it.id));
+        let has_it = |it: &State| {
+            it.entry.is_some_and(|it| it.version.is_same_write(version))
+                && it.disk.is_some_and(|it| members.contains(&it.0))
+        };
+        copies.0.iter().map(|it| it.at(*at)).filter(has_it).count() < 2
+    };
     let revisions = world.registry.revisions();
-    let last = revisions.iter().filter(|it| lacks_voters(&it.map)).map(|it| it.map.epoch().0).max();
+    let unsure = revisions.iter().filter(|it| lacks_voters(&it.map) || is_in_doubt(&it.map));
+    // In a doubt there may be voters, and so claims in that very epoch.
+    let end = |it: &Revision| it.map.epoch().0 + u64::from(is_in_doubt(&it.map));
+    let last = unsure.filter(|it| seems_failed || is_lone(it)).map(end).max();
     let is_version = |key: &Key| {
         key::Parsed::of(key).is_some_and(|it| matches!(it.kind, Kind::Object | Kind::Version))
     };

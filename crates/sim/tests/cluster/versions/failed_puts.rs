@@ -238,29 +238,94 @@ async fn hand_over_to_survivors(
 }
 
 #[test]
-#[should_panic(expected = "is not linearizable, at N")]
-fn known_issue_a_failed_put_over_a_conditional_one_is_disputed_if_a_doubt_is_due() {
-    holds_once_enabled(async |stage| {
+fn a_failed_put_over_a_conditional_one_is_disputed_if_a_doubt_is_due() {
+    needs(Rule::VetHandOversByName, async |stage| {
         let before = hand_over_to_survivors(&stage, false, put_conditionally).await?;
         settle_the_dispute(&stage, before).await
     });
 }
 
 #[test]
-#[should_panic(expected = "is not linearizable, at N")]
-fn known_issue_a_failed_put_whose_retry_has_been_erased_is_disputed_if_a_doubt_is_due() {
-    holds_once_enabled(async |stage| {
+fn a_failed_put_whose_retry_has_been_erased_is_disputed_if_a_doubt_is_due() {
+    needs(Rule::VetHandOversByName, async |stage| {
         let before = hand_over_to_survivors(&stage, false, retry_and_erase).await?;
         settle_the_dispute(&stage, before).await
     });
 }
 
 #[test]
-#[should_panic(expected = "is not linearizable, at N")]
-fn known_issue_a_failed_put_that_is_handed_over_in_a_doubt_covers_a_conditional_one() {
-    holds_once_enabled(async |stage| {
-        hand_over_to_survivors(&stage, true, put_conditionally).await.map(drop)
+fn a_failed_put_that_is_handed_over_in_a_doubt_is_disputed() {
+    needs(Rule::VetHandOversByName, async |stage| {
+        let before = hand_over_to_survivors(&stage, true, put_conditionally).await?;
+        settle_the_dispute(&stage, before).await
     });
+}
+
+#[test]
+fn with_no_versions_it_is_dropped_before_a_doubt_and_in_one() {
+    for is_in_doubt in [false, true] {
+        holds_with(with_versions, async move |stage| {
+            let current = hand_over_to_survivors(&stage, is_in_doubt, put_conditionally).await?;
+            stage.until_current(current).await
+        });
+    }
+}
+
+/// A and C are restored, A with a failed put that it lacked during the `claim`. B is behind.
+async fn restore_a_survivor(
+    stage: &Stage,
+    is_in_doubt_by_then: bool,
+    claim: impl AsyncFn(&Stage) -> Current,
+) -> Result<Current, cairn_sim::Violation> {
+    let without = stage.snapshot(A);
+    drop(stage.fail_put([B, C]).await);
+    let with = stage.snapshot(A);
+    stage.bring_back(A, without);
+    sleep(ms(1000)).await;
+    stage.until_whole().await?;
+    let before = claim(stage).await;
+    let [of_a, of_c] = [A, C].map(|node| stage.snapshot(node));
+    let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+    leave_b_behind(stage).await;
+    stage.let_reports_pass().await;
+    stage.bring_back(A, if is_in_doubt_by_then { of_a } else { with.clone() });
+    stage.bring_back(C, of_c);
+    until("a doubt is due", || stage.map().is_bound_for_doubt(PARTITION)).await?;
+    sleep(ms(2000)).await;
+    no_rounds.into_iter().for_each(|it| it.release());
+    until("it is in doubt", || stage.map().doubted().next().is_some()).await?;
+    if is_in_doubt_by_then {
+        sleep(ms(3000)).await;
+        let no_rounds = stage.hold_rounds(A);
+        stage.bring_back(A, with);
+        sleep(ms(2000)).await;
+        assert_eq!(stage.current().await, Err(Error::PossiblyStale));
+        no_rounds.release();
+        sleep(ms(2000)).await;
+    }
+    stage.order(Operation::AcceptSurvivors).await?;
+    stage.probe().await;
+    Ok(before)
+}
+
+#[test]
+fn the_failed_put_of_a_restored_survivor_is_disputed() {
+    for is_in_doubt in [false, true] {
+        needs(Rule::VetHandOversByName, async move |stage| {
+            let before = restore_a_survivor(&stage, is_in_doubt, put_conditionally).await?;
+            settle_the_dispute(&stage, before).await
+        });
+    }
+}
+
+#[test]
+fn with_no_versions_a_restored_survivor_drops_its_failed_put() {
+    for is_in_doubt in [false, true] {
+        holds_with(with_versions, async move |stage| {
+            let current = restore_a_survivor(&stage, is_in_doubt, put_conditionally).await?;
+            stage.until_current(current).await
+        });
+    }
 }
 
 /// A is lost with a failed put, which `claim` passes over. It is next heard in a roll call.
@@ -308,23 +373,46 @@ fn forget_every_map_since(stage: &Stage, folders: Vec<Files>) {
     }
 }
 
+/// A leaves with a failed put, which `claim` passes over. The rebuilt map has it as a member again.
+async fn forget_that_a_has_left(
+    stage: &Stage,
+    claim: impl AsyncFn(&Stage) -> Current,
+) -> Result<Current, cairn_sim::Violation> {
+    stage.add_newcomer().await?;
+    let folders = back_up_folders(stage).await;
+    drop(stage.fail_put([B, C]).await);
+    let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
+    stage.give_up(A).await?;
+    until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+    let before = claim(stage).await;
+    forget_every_map_since(stage, folders);
+    drop(away);
+    stage.machines().iter().for_each(|it| it.start());
+    stage.order(REBUILD).await?;
+    stage.probe().await;
+    Ok(before)
+}
+
 #[test]
-#[should_panic(expected = "is not linearizable, at N")]
-fn known_issue_a_failed_put_appears_if_every_map_forgets_that_its_disk_has_left() {
-    holds_once_enabled(async |stage| {
-        stage.add_newcomer().await?;
-        let folders = back_up_folders(&stage).await;
-        drop(stage.fail_put([B, C]).await);
-        let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
-        stage.give_up(A).await?;
-        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
-        put_conditionally(&stage).await.ok();
-        forget_every_map_since(&stage, folders);
-        drop(away);
-        stage.machines().iter().for_each(|it| it.start());
-        stage.order(REBUILD).await?;
-        stage.probe().await;
-        Ok(())
+fn a_failed_put_is_disputed_if_every_map_forgets_that_its_disk_has_left() {
+    needs(Rule::VetHandOversByName, async |stage| {
+        let before = forget_that_a_has_left(&stage, put_conditionally).await?;
+        settle_the_dispute(&stage, before).await
+    });
+}
+
+#[test]
+fn so_it_is_if_its_retry_has_been_erased() {
+    needs(Rule::VetHandOversByName, async |stage| {
+        let before = forget_that_a_has_left(&stage, retry_and_erase).await?;
+        settle_the_dispute(&stage, before).await
+    });
+}
+
+#[test]
+fn with_no_versions_it_is_dropped_if_every_map_forgets_that_its_disk_has_left() {
+    holds_with_and_thanks_to(with_versions, Rule::VetHandOversByName, async |stage| {
+        stage.until_current(forget_that_a_has_left(&stage, put_conditionally).await?).await
     });
 }
 

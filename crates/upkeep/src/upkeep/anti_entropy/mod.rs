@@ -19,6 +19,7 @@ mod hand_over;
 mod last_writes;
 pub mod listing;
 mod partial_writes;
+mod passed_over;
 mod pull;
 mod recent;
 mod round;

@@ -11,6 +11,7 @@ use futures::future::join;
 use parking_lot::Mutex;
 
 use super::digests::Table;
+use super::passed_over::{Copier, VettedNames};
 use crate::counters::Event;
 use crate::entry::{counts, holds};
 use crate::jobs::{Blocker, Job};
@@ -45,6 +46,7 @@ pub struct PullGroup {
     pub outdated: Mutex<BTreeSet<PartitionId>>,
     /// The sources that have failed a copy and then a probe. Nothing more is copied from them.
     stopped: Mutex<BTreeSet<DiskId>>,
+    pub vetted: VettedNames,
     short_each: usize,
     long_each: usize,
 }
@@ -58,6 +60,7 @@ impl PullGroup {
             passed_over: Mutex::default(),
             outdated: Mutex::default(),
             stopped: Mutex::default(),
+            vetted: VettedNames::default(),
             short_each: each(SHORT_AT_ONCE),
             long_each: each(LONG_AT_ONCE),
         }
@@ -102,7 +105,10 @@ impl Pull<'_> {
         if !counts(theirs, horizon) || key::is_garbage(&self.host.node.map(), key) {
             return Some(false);
         }
-        let ours = self.disk.replica.store.stat(key.clone()).await.ok()?;
+        let mut ours = self.disk.replica.store.stat(key.clone()).await.ok()?;
+        if self.give_way(key, ours.as_ref(), Some(theirs)).await? {
+            ours = None;
+        }
         self.disk.replica.note_missed_delete(key, ours.as_ref(), Some(theirs)).await;
         Some(ours.is_none_or(|ours| ours.version < theirs.version))
     }
@@ -259,6 +265,7 @@ impl Pull<'_> {
             return Err(Refusal::Unreachable);
         }
         let (node, replica) = (&self.host.node, &self.disk.replica);
+        Box::pin(self.host.vet_name(key, Copier::Member, &self.group.vetted)).await?;
         let is_linked = stat.size_bytes() > node.config.window_bytes
             && self.held(key).await.is_some_and(|own| replica.shares_bytes(key, *stat, own));
         // A link writes only metadata, for which a window is ample.

@@ -173,6 +173,9 @@ impl Pull<'_> {
                 let Answer::Stats(stats) = self.ask(look_up).await? else { return None };
                 for ((key, ours), theirs) in page.iter().zip(stats) {
                     let partition = self.table.partition_of(key)?;
+                    if self.give_way(key, Some(ours), theirs.as_ref()).await? {
+                        return None;
+                    }
                     self.disk.replica.note_missed_delete(key, Some(ours), theirs.as_ref()).await;
                     surplus.note(partition, self.horizon(partition), key, ours, theirs.as_ref());
                 }

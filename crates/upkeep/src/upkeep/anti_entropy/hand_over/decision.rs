@@ -183,7 +183,7 @@ pub(super) fn holders(theirs: &[Option<Stat>], version: Version) -> usize {
     theirs.iter().filter(|&&it| holds(it, version)).count()
 }
 
-pub(super) fn is_below(version: Version, floor: Epoch) -> bool {
+pub fn is_below(version: Version, floor: Epoch) -> bool {
     version.born_in() < floor.0
 }
 
@@ -194,7 +194,7 @@ pub(super) fn may_be_made_void(theirs: Stat, version: Version) -> bool {
 }
 
 /// A conditional write sorts next to the version that it replaced, and so may sort below `earlier`.
-pub(super) fn is_later_conditional(version: Version, earlier: Version) -> bool {
+pub fn is_later_conditional(version: Version, earlier: Version) -> bool {
     version < earlier && version.step > 0 && version.born_in() > earlier.born_in()
 }
 

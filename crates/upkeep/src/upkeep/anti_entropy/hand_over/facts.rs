@@ -16,7 +16,7 @@ use crate::key::{self, Kind};
 use crate::message::{Answer, Question, Refusal};
 use crate::recovery::Stamp;
 use crate::route::{Route, Seat};
-use crate::upkeep::anti_entropy::PAGE_ENTRIES;
+use crate::upkeep::anti_entropy::passed_over::Births;
 
 impl HandOver<'_> {
     /// What the map of this pass says about an entry.
@@ -288,6 +288,8 @@ impl HandOver<'_> {
     /// it. It has probably failed. But it may have been sent again after that claim, and acknowledged by
     /// members that have lost it. So it is neither dropped nor served, but disputed.
     ///
+    /// While a doubt is only due, a member leaves that to the [rounds](crate::upkeep::anti_entropy::passed_over).
+    ///
     /// This waits for every member, as none gets its vote back without them all.
     pub(super) async fn seems_passed_over(
         &self,
@@ -302,41 +304,30 @@ impl HandOver<'_> {
             && (key::is_version(key) || Kind::Object.is_kind_of(key))
             && ours.object.is_some()
             && !is_below(ours.version, route.floor);
-        let can_tell = route.is_read_quorum(|_| true) || map.have_every_write(id, &heard);
-        let is_wanted = route.doubt.is_some() || map.is_bound_for_doubt(id);
-        if !is_a_version || can_tell || is_wanted {
+        let can_tell = route.doubt.is_none()
+            && (route.is_read_quorum(|_| true) || map.have_every_write(id, &heard));
+        let is_doubtful = route.doubt.is_some() || map.is_bound_for_doubt(id);
+        let is_left_as_it_is = key::is_in_doubted_bucket(&map, key)
+            || (is_doubtful && route.doubt.is_none() && self.is_in(id));
+        if !is_a_version || can_tell || is_left_as_it_is {
             return Ok(false);
         }
         let mut others = live_members(&map, id);
-        others.retain(|&it| it != self.disk && map.shows(id, it));
-        if !others.iter().all(|it| heard.contains(it)) {
+        others.retain(|&it| it != self.disk && (is_doubtful || map.shows(id, it)));
+        if !others.iter().all(|it| heard.contains(it) || !map.shows(id, *it)) {
             return Err(Refusal::Unreachable);
         }
-        // In a roll call the members may lack it only because this disk has taken a seat of theirs. A
-        // claim from while the disk still took writes has not missed it.
-        if map.awaits_roll_call(id) {
-            ours.version = ours.version.reborn_in(self.last_write_of_name(key, ours).await?);
+        // The members may lack it only because they have lost it, or this disk has taken a seat of theirs.
+        // A claim from while the disk still took writes has not missed it.
+        if is_doubtful || map.awaits_roll_call(id) {
+            let last = Births::on(self.store, key).await?.last_write;
+            ours.version = ours.version.reborn_in(last.max(ours.version.born_in()));
         }
         let is_found = self.host.coordinator().is_passed_over(key, ours, Some(&others)).await?;
         if is_found {
             tracing::warn!(path = "passed-over", "{}", dispute_notice(&map, key));
         }
         Ok(is_found)
-    }
-
-    /// The last epoch in which `ours`, or any other entry that this disk has of its name, was born.
-    async fn last_write_of_name(&self, key: &Key, ours: Stat) -> Result<u64, Refusal> {
-        let (null, mut last) = (key::null_of(key), ours.version.born_in());
-        for range in [null.clone()..key::successor(&null), key::versions_of(&null)] {
-            let mut next = Some(range.start);
-            while let Some(start) = next {
-                let end = Some(range.end.clone());
-                let page = self.store.scan_readable(start, end, PAGE_ENTRIES).await?;
-                last = page.entries.iter().map(|it| it.1.version.born_in()).fold(last, u64::max);
-                next = page.next;
-            }
-        }
-        Ok(last)
     }
 
     /// Whether one of `seats` is a witness against a value. A claim has that born anew, so they could

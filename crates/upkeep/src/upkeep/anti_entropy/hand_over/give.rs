@@ -15,6 +15,7 @@ use crate::message::{Content, LeaseId, Op, Refusal, Reply, Source};
 use crate::pieces::is_same_value;
 use crate::retry::Verdict;
 use crate::route::{Route, Seat};
+use crate::upkeep::anti_entropy::passed_over::{Copier, buries};
 
 /// What came of offering a write to the members.
 #[derive(Clone, Copy, PartialEq)]
@@ -43,10 +44,7 @@ impl HandOver<'_> {
         // goes for a member which has missed the conditional write, too. Salvaged values come
         // with old versions, so among them `born` says nothing of which came later.
         let mut versions = answers.iter().filter_map(|(_, theirs)| Some(theirs.as_ref()?.version));
-        if route.doubt.is_none()
-            && key::is_ordered_by_birth(key)
-            && versions.any(|it| is_later_conditional(it, ours.version))
-        {
+        if key::is_ordered_by_birth(key) && versions.any(|it| buries(route, it, ours.version)) {
             return Ok(Offer::Made);
         }
         if answers.len() < needed {
@@ -59,6 +57,10 @@ impl HandOver<'_> {
         }
         let is_given_up = is_given_up
             || (is_lacked && self.seems_passed_over(route, &answered, key, ours).await?);
+        if !self.is_in(route.partition) && !answers.iter().all(|it| holds(it.1, ours.version)) {
+            let giver = Copier::Giver(self.store);
+            Box::pin(self.host.vet_name(key, giver, &self.vetted)).await?;
+        }
         // The mark of a dispute would lift it above a later conditional write on the same value. So it
         // is spread only once its claim has been carried out.
         if is_given_up {

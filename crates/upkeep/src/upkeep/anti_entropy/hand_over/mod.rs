@@ -32,11 +32,13 @@ use cairn_store::{Handle, Key, Stat};
 use futures::future::join_all;
 
 use self::decision::Glance;
+pub(super) use self::decision::{is_below, is_later_conditional};
 pub(in crate::upkeep) use self::facts::{is_there, live_members};
 use self::settle::Fate;
 use self::silent::Silent;
 use self::unreadable::KeptCopy;
 pub use self::unreadable::Unreadable;
+use super::passed_over::VettedNames;
 use crate::key;
 use crate::upkeep::Host;
 
@@ -54,6 +56,7 @@ pub struct HandOver<'a> {
     store: &'a Handle,
     map: &'a Map,
     silent: Silent,
+    vetted: VettedNames,
     /// The partitions in which some key could not be dealt with. Their other keys are not tried.
     pub unfinished: BTreeSet<PartitionId>,
     /// If the disk does not serve: what the map knows it by, and when it was last heard.
@@ -75,6 +78,7 @@ impl<'a> HandOver<'a> {
             store,
             map,
             silent,
+            vetted: VettedNames::default(),
             unfinished,
             image: None,
             heard: Epoch(u64::MAX),

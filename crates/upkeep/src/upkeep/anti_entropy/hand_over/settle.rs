@@ -14,6 +14,7 @@ use crate::key;
 use crate::message::Refusal;
 use crate::retry::Retries;
 use crate::route::{Route, Seat};
+use crate::upkeep::anti_entropy::passed_over::buries;
 
 /// What becomes of an entry, once the members have been given what they lack of it.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -184,7 +185,7 @@ impl HandOver<'_> {
         entry @ (key, ours): &Entry,
     ) -> Result<Fate, Refusal> {
         if route.doubt.is_some() {
-            return Ok(Fate::Stays);
+            return self.vet_in_doubt(route, seats, entry).await;
         }
         let is_unreadable = route.is_read_quorum(|it| seats.contains(&it))
             && self.offer(route, seats, key, *ours, false).await? == Offer::Unreadable;
@@ -212,6 +213,32 @@ impl HandOver<'_> {
             return self.dispute_as_member(route, seats, entry).await.map(Fate::from);
         }
         Ok(fate)
+    }
+
+    /// In a doubt the others may have lost the write, so only a claim that has passed it over tells against
+    /// it. That must be looked for before the disk shows, as a get could then give it that claim.
+    async fn vet_in_doubt(
+        &self,
+        route: &Route,
+        seats: &[Seat],
+        entry @ (key, ours): &Entry,
+    ) -> Result<Fate, Refusal> {
+        let mut theirs = Vec::new();
+        for &seat in seats {
+            theirs.extend(self.stat(route, seat, key).await?.map(|it| it.version));
+        }
+        if seats.is_empty()
+            || ours.version.is_disputed()
+            || theirs.iter().any(|&it| it >= ours.version)
+        {
+            return Ok(Fate::Stays);
+        } else if theirs.iter().any(|&it| buries(route, it, ours.version)) {
+            return Ok(Fate::MayGo);
+        } else if self.seems_passed_over(route, seats, key, *ours).await? {
+            // Only one other disk may have it now, so it stays until its round has copied the mark.
+            self.dispute_as_member(route, seats, entry).await?;
+        }
+        Ok(Fate::Stays)
     }
 
     /// Has the other members, at `seats`, keep as disputed what a backup has brought back on this one.
