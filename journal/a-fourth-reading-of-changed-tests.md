@@ -34,7 +34,7 @@ It is by a model that wrote none of them. Nothing was built or run, so every str
 | [A put that waits a second](bugs/one-voter-makes-a-put-wait-a-second.md#what-is-left) | **Still does not stand.** In the second run a client has read the version while the third member lacked it. A put or a get answers so only once that member is marked behind, and only a round clears the mark. In the first run it was never marked. Left to try, as before: believe a voter that has been unmarked since the second began. |
 | [A long copy names no version](bugs/a-long-copy-names-no-version.md) | **No proof.** An early answer may still end in an error. Left to try: take the place before the headers go, and end with that error if the copy must move. |
 | [A host that names a missing bucket](bugs/a-host-names-a-bucket-with-no-domain.md#what-is-left) | **No proof**, as it now says. It keeps an overwrite to spare an error, and a new plain test demands that very write. Left to try: refuse undeclared dotted hosts in clusters that are founded at level 3, which stops no cluster of 0.2.0. |
-| [A put that vanishes with its note](bugs/a-kept-vote-outlasts-a-lost-note.md#what-is-left) | Stands for two lost flushes, which the promises assume away. It does not cover a rotten start of the batch or a second crash, and neither has a test. Left to try for the crash: note the doubt before dropping the batch. |
+| [A put that vanishes with its note](bugs/a-kept-vote-outlasts-a-lost-note.md#what-that-left) | Stands for two lost flushes, which the promises assume away. It does not cover a rotten start of the batch or a second crash, and neither has a test. Left to try for the crash: note the doubt before dropping the batch. |
 | [Two blank peers](bugs/a-restore-forgets-a-mark-and-keeps-the-write.md#what-is-left) | Stands. The two scenes are not quite those runs: in the first nobody is cut off, and the other nodes do not restart. |
 | [A version beneath `null`](bugs/a-version-outstays-beneath-null.md) | Stands only for what is stored today. It names three fixes, and none was tried. |
 | [A tie](bugs/a-tie-overrules-a-clock-that-was-put-right.md), [a start into a split](bugs/one-of-two-clocks-locks-for-years.md) | Stand, and both runs get an error. |

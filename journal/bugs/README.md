@@ -204,7 +204,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Health probes hide the restore of a young snapshot of etcd](health-probes-hide-a-restore-of-etcd.md) | **partly fixed**, and the rest cannot be |
 | [`setup` founds a cluster on misread addresses and columns](setup-misreads-its-list.md) | fixed |
 | [`safe-to-stop` says "safe" if it cannot place a member of etcd](safe-to-stop-cannot-place-a-member.md) | fixed |
-| [With `--never-restored`, a disk keeps its vote though its last put and that put's note are gone](a-kept-vote-outlasts-a-lost-note.md) | **partly fixed** |
+| [With `--never-restored`, a disk keeps its vote though its last put and that put's note are gone](a-kept-vote-outlasts-a-lost-note.md) | fixed |
 | [A disk that is taken back after it seemed blank revives a removed bucket](a-disk-that-is-taken-back-revives-a-bucket.md) | fixed |
 | [Empty keys and keys with a zero byte break listings and expiry](names-are-checked-in-some-places.md) | fixed |
 | [Our nginx file inherits `gzip on`, and true conditions get 412](nginx-compresses-objects.md) | fixed |
@@ -392,7 +392,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A renewed certificate that some clients refuse is taken up](renewed-certificates-lock-some-clients-out.md) | fixed |
 | [A new admin token locks the runbook out, and a new secret splits the cluster](a-new-admin-token-locks-the-runbook-out.md) | fixed |
 | [A completion with too many chunks for one member is acknowledged](a-completion-has-too-many-chunks-for-one-member.md) | fixed |
-| [A lone survivor that crashes serves nothing, even with `--never-restored`](a-crashed-survivor-that-is-never-restored.md) | fixed |
+| [A lone survivor that crashes serves nothing, even with `--never-restored`](a-crashed-survivor-that-is-never-restored.md) | by design |
 | [A new lifecycle rule waits for another bucket's whole pass](a-new-rule-waits-for-another-pass.md) | fixed |
 | [One node's hung `state_dir` fails versioned claims through the others](a-hung-state-dir-fails-versioned-claims.md) | fixed |
 | [A version outstays its rule while newer ones expire sooner](a-version-outstays-its-rule.md) | fixed |

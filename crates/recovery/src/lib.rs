@@ -5,6 +5,4 @@ pub mod notes;
 pub mod recovery;
 
 pub use cairn_node::*;
-pub use recovery::{
-    Archive, FlushCounts, NOTED_SINCE, RestoreGuard, found, read_catalog, read_timeline,
-};
+pub use recovery::{Archive, FlushCounts, RestoreGuard, found, read_catalog, read_timeline};

@@ -182,9 +182,6 @@ pub struct Opened {
     pub flush_count: u64,
     /// How it had stopped.
     pub tail: Tail,
-    /// Whether its log ended in remains of a batch, which is torn or has rotted. Only this opening
-    /// can tell. Damage to the start of a batch leaves no such remains.
-    pub has_dropped_a_batch: bool,
 }
 
 /// How far the end of the log can be trusted.

@@ -21,10 +21,6 @@ const LEAST_TIME_COUNT_PERIOD: Duration = Duration::from_secs(1);
 /// How far each of a node's disks is known to have flushed.
 pub type FlushCounts = Vec<(DiskId, u64)>;
 
-/// Under this id, which no disk has, the saved counts give an epoch. They lack no flush that a disk has
-/// acknowledged or shown in a later opening. An [`Archive`] that may have lost its last save leaves it out.
-pub const NOTED_SINCE: DiskId = DiskId(0);
-
 /// Somewhere apart from the disks to keep a few small things. The map holds the access keys, so keep
 /// it private.
 pub trait Archive: Send + Sync + 'static {

@@ -10,11 +10,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cairn_map::{Disk, DiskId, Epoch};
+use cairn_map::DiskId;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Archive, NOTED_SINCE, Runtime};
+use crate::{Archive, Runtime};
 
 type Counts = BTreeMap<DiskId, u64>;
 type Outcome = Result<(), String>;
@@ -44,12 +44,8 @@ impl FlushNotes {
         Arc::new(Self { archive, runtime, state: Mutex::default() })
     }
 
-    /// Goes on from the `counts` of the node's last run, of which the folder had those that are `saved`.
-    /// If it lacked any, the notes are whole only from `now` on.
-    pub fn recall(&self, mut counts: Counts, saved: &Counts, now: Epoch) {
-        let lacks_none = counts.iter().all(|(disk, count)| saved.get(disk).unwrap_or(&0) >= count);
-        let since = saved.get(&NOTED_SINCE).filter(|_| lacks_none);
-        counts.insert(NOTED_SINCE, since.copied().unwrap_or(now.0));
+    /// Goes on from the `counts` of the node's last run.
+    pub fn recall(&self, counts: Counts) {
         let mut state = self.state.lock();
         (state.saved, state.next.counts) = (counts.clone(), counts);
     }
@@ -57,13 +53,6 @@ impl FlushNotes {
     /// The count that `disk` can never be found below without that being noticed.
     pub fn saved(&self, disk: DiskId) -> u64 {
         self.state.lock().saved.get(&disk).copied().unwrap_or(0)
-    }
-
-    /// Whether that count covers all that `disk` has acknowledged or shown since it last opened.
-    pub fn cover(&self, disk: &Disk) -> bool {
-        let saved = &self.state.lock().saved;
-        saved.contains_key(&disk.id)
-            && saved.get(&NOTED_SINCE).is_some_and(|&it| it < disk.opened_at.0)
     }
 
     /// Done when `flush_count` or a higher one is saved.
@@ -104,7 +93,7 @@ impl FlushNotes {
 
     /// Leaves the disks that are not `wanted` out of later saves.
     pub fn retain(&self, wanted: impl Fn(DiskId) -> bool) {
-        self.state.lock().next.counts.retain(|&disk, _| disk == NOTED_SINCE || wanted(disk));
+        self.state.lock().next.counts.retain(|&disk, _| wanted(disk));
     }
 
     fn join_next(self: &Arc<Self>, state: &mut State) -> oneshot::Receiver<Outcome> {

@@ -41,7 +41,7 @@ use std::sync::{Arc, Weak};
 use cairn_map::{Epoch, Landmark, Map};
 use tokio::sync::Mutex;
 
-pub use self::archive::{Archive, FlushCounts, NOTED_SINCE};
+pub use self::archive::{Archive, FlushCounts};
 pub use self::catalog::Catalog;
 pub use self::catalog::read_catalog;
 pub use self::disk_vow::DiskVow;

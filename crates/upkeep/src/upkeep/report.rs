@@ -272,14 +272,12 @@ impl Host {
         let last = reports.first().and_then(|report| NodeReport::decode(&report.body));
         self.decide_whether_to_wait(last.as_ref()).await?;
         last.into_iter().flat_map(|report| report.disks).for_each(|disk| self.note(disk));
-        let saved = BTreeMap::from_iter(self.guard.archive.load_flush_counts().await);
-        for (&disk, &flush_count) in saved.iter().filter(|it| *it.0 != crate::NOTED_SINCE) {
+        for (disk, flush_count) in self.guard.archive.load_flush_counts().await {
             let mut ledger = self.ledger.lock();
             let known = ledger.entry(disk).or_insert(DiskReport { disk, ..DiskReport::default() });
             known.flush_count = known.flush_count.max(flush_count);
         }
-        let counts = self.flush_counts().into_iter().collect();
-        self.guard.flush_notes.recall(counts, &saved, self.node.map().epoch());
+        self.guard.flush_notes.recall(self.flush_counts().into_iter().collect());
         Ok(reports.first().map(|report| report.revision))
     }
 

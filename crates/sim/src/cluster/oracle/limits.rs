@@ -114,11 +114,7 @@ impl<'a> Limits<'a> {
         let holders = self.holders(write, now).filter(|it| !self.was_found_blank(it, write, now));
         let holders: Vec<_> = holders.collect();
         let silent = self.copies.0.iter().filter(|it| self.lost_silently(it, write, now));
-        let silent = Vec::from_iter(silent);
-        if silent.iter().any(|it| self.kept_its_vote_on_a_false_word(it, write, now)) {
-            return Some(Excuse::FalseWord);
-        }
-        let silent: BTreeSet<_> = silent.iter().map(|it| it.machine.id).collect();
+        let silent: BTreeSet<_> = silent.map(|it| it.machine.id).collect();
         let is_unrecorded = !silent.is_empty() || self.records_are_lost(write, now);
         let is_given_up =
             |it: &&Timeline| self.is_given_up(it, now) && !self.was_at_hand(it, write, now);
@@ -142,31 +138,6 @@ impl<'a> Limits<'a> {
             (turned_back > 1 && !must_wait && holders.iter().all(is_unheard))
                 .then_some(Excuse::TurnedBack)
         }
-    }
-
-    /// Whether a machine was restored in a cluster that is said never to be, and its disk was then taken to
-    /// have lost nothing.
-    fn kept_its_vote_on_a_false_word(
-        &self,
-        timeline: &Timeline,
-        write: Write,
-        now: Duration,
-    ) -> bool {
-        let folder = timeline.machine.folder();
-        let Some((own, _)) = timeline.at(now).disk else { return false };
-        let stops_it = |it: &Change| matches!(it, Change::StopDisk { disk, .. } if *disk == own);
-        let opens_it = |it: &Change| matches!(it, Change::OpenDisk { disk, .. } if *disk == own);
-        let revisions = self.world.registry.revisions();
-        let mut restores = folder.replacements(write.began, now).into_iter();
-        restores.any(|restored| {
-            let since = revisions.iter().filter(|it| (restored..=now).contains(&it.at));
-            let mut before_it_opens = since.take_while(|it| !it.changes.iter().any(opens_it));
-            folder.was_restored_at(restored)
-                && before_it_opens.any(|it| {
-                    // Its node may not have heard yet that the word was taken back.
-                    self.world.layout.is_never_restored && it.changes.iter().any(stops_it)
-                })
-        })
     }
 
     fn is_member(&self, timeline: &Timeline, now: Duration) -> bool {

@@ -54,8 +54,6 @@ pub enum Excuse {
     GivenUp,
     /// Two machines that flushed the write were each restored, folder and all, to after their last report.
     TurnedBack,
-    /// The same for one machine, though an operator had said that none is ever restored.
-    FalseWord,
     /// The key's newest version has no intact copy.
     NoIntactCopy,
     /// Two members lost their writes, and the third really was behind.
@@ -76,11 +74,10 @@ pub enum Excuse {
 
 impl Excuse {
     /// Every one.
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 11] = [
         Self::LostWithoutRecord,
         Self::GivenUp,
         Self::TurnedBack,
-        Self::FalseWord,
         Self::NoIntactCopy,
         Self::SurvivorBehind,
         Self::SurvivorUnvouched,
@@ -97,7 +94,6 @@ impl Excuse {
             Self::LostWithoutRecord => "runs excused by limit 1: every copy was lost, unrecorded",
             Self::GivenUp => "runs excused by limit 2: an operator gave up the last copies",
             Self::TurnedBack => "runs excused by limit 3: two nodes were turned back, unrecorded",
-            Self::FalseWord => "runs excused by a false word: a node was restored after all",
             Self::NoIntactCopy => "runs excused for an error: no intact copy was left",
             Self::SurvivorBehind => "runs excused for an error: the survivor was behind",
             Self::SurvivorUnvouched => "runs excused for an error: the survivor was unvouched",

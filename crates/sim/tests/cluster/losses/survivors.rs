@@ -1,5 +1,6 @@
 //! A put should stay readable while a disk that flushed it survives.
 
+use cairn_cluster::Operation;
 use cairn_disk::Image;
 use cairn_map::NodeId;
 use cairn_sim::Violation;
@@ -231,7 +232,8 @@ fn a_survivor_that_is_never_restored_serves_after_a_clean_restart() {
 }
 
 #[test]
-fn a_survivor_that_is_never_restored_serves_after_a_crash() {
+#[should_panic(expected = "all say: a put that survives cannot be read: Unavailable")]
+fn known_issue_a_survivor_that_is_never_restored_serves_nothing_after_a_crash() {
     restart_a_survivor_that_is_never_restored(true);
 }
 
@@ -293,8 +295,7 @@ fn a_survivor_that_is_never_restored_denies_no_put_that_rots_when_its_note_is_lo
 }
 
 #[test]
-#[should_panic(expected = "all say: an acknowledged put is denied")]
-fn known_issue_a_survivor_that_is_never_restored_denies_a_put_that_vanishes_with_its_note() {
+fn a_survivor_that_is_never_restored_denies_no_put_that_vanishes_with_its_note() {
     lose_the_last_put_with_its_note(|stage, image| stage.roll_back(C, 0, image));
 }
 
@@ -310,15 +311,18 @@ fn a_disk_that_is_never_restored_still_has_a_round_after_a_crash_if_its_peers_se
 }
 
 #[test]
-fn a_cluster_that_is_never_restored_outlasts_a_power_cut_with_one_member_dead_and_one_behind() {
+fn after_a_power_cut_with_one_member_behind_a_dead_one_must_be_declared_lost() {
     holds_with(never_restored, async |stage| {
         let rounds = stage.hold_rounds(B);
         stage.put_without(B).await?;
         cut_all_power(&stage);
         drop(rounds);
         start(&stage, [B, C, WRITER, READER]);
-        sleep(ms(10_000)).await;
+        assert!(expect_to_be_served(&stage).await.is_err(), "C may have lost that put unnoticed");
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
         expect_to_be_served(&stage).await?;
-        stage.put().await
+        stage.put().await?;
+        stage.wipe(A);
+        Ok(())
     });
 }

@@ -61,7 +61,7 @@ fn a_put_that_every_disk_loses_unrecorded_may_be_forgotten() {
 }
 
 #[test]
-fn so_may_one_that_a_lone_machine_loses_in_a_restore_that_was_said_never_to_happen() {
+fn but_not_one_that_a_lone_machine_loses_in_a_restore_even_if_that_was_said_never_to_happen() {
     for is_never_restored in [true, false] {
         let counters = holds_with(
             move |layout| layout.is_never_restored = is_never_restored,
@@ -77,10 +77,7 @@ fn so_may_one_that_a_lone_machine_loses_in_a_restore_that_was_said_never_to_happ
                 Ok(())
             },
         );
-        assert_eq!(
-            needed(&counters),
-            Vec::from_iter(is_never_restored.then_some(Excuse::FalseWord))
-        );
+        assert_eq!(needed(&counters), []);
     }
 }
 

@@ -91,18 +91,14 @@ impl Host {
                 }
                 (news_at, retry_at) = (now + pause, now + backoff.next_delay().max(pause));
             }
-            // A disk that has just been left alone may crash next, with nobody left to ask.
             let away = map.disks().filter(|it| it.presence != Presence::Up).count();
-            let has_one_gone = std::mem::replace(&mut were_away, away) < away;
-            if has_one_gone {
+            if std::mem::replace(&mut were_away, away) < away {
                 // The nodes soon forget what they have acknowledged.
                 retry_at = now;
             }
-            if has_one_gone || now >= save_at {
-                saved = self.save_settled(disk, &saved).await.unwrap_or(saved);
-            }
             if now >= save_at {
                 save_at = now + longest;
+                saved = self.save_settled(disk, &saved).await.unwrap_or(saved);
                 let unsettled = table.unsettled(|it| it.open_partitions());
                 let marks = absentees.look(&self.node.map(), disk.id(), &unsettled);
                 if !marks.is_empty() {

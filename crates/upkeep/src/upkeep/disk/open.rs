@@ -126,8 +126,6 @@ pub struct DiskOpener<'a> {
     /// Whether a disk of this cluster has been seen on the device, or may be hidden by zeros, and was
     /// not erased since.
     has_seen_a_disk: Mutex<bool>,
-    /// Whether any attempt since it last served has [dropped a batch](Opened::has_dropped_a_batch).
-    has_dropped_a_batch: bool,
 }
 
 impl<'a> DiskOpener<'a> {
@@ -135,16 +133,7 @@ impl<'a> DiskOpener<'a> {
         let has_seen_a_disk = host.slots.read(|it| it[&spec.path].blank_since.is_some()).into();
         let (examined_under, earlier) = Default::default();
         let format = spec.format.max(leave);
-        Self {
-            host,
-            spec,
-            format,
-            leave,
-            examined_under,
-            earlier,
-            has_seen_a_disk,
-            has_dropped_a_batch: false,
-        }
+        Self { host, spec, format, leave, examined_under, earlier, has_seen_a_disk }
     }
 
     pub async fn attempt(&mut self) -> Result<ReadyDisk, OpenFailure> {
@@ -153,7 +142,7 @@ impl<'a> DiskOpener<'a> {
             outcome = Box::pin(self.hand_over_if_unwritable()).await.and(outcome);
         }
         (self.format, self.leave) = (self.format.min(self.spec.format), Format::Never);
-        outcome.inspect(|_| (self.format, self.has_dropped_a_batch) = (self.spec.format, false))
+        outcome.inspect(|_| self.format = self.spec.format)
     }
 
     async fn examine(&mut self) -> Result<ReadyDisk, OpenFailure> {
@@ -164,7 +153,6 @@ impl<'a> DiskOpener<'a> {
         let started = self.start(Start::Existing).await.map_err(|it| self.doubt_blankness(it));
         let cluster = self.host.node.map().cluster();
         let disk = started.as_ref().ok().and_then(|it| label::read(it.opened.label, cluster));
-        self.has_dropped_a_batch |= started.as_ref().is_ok_and(|it| it.opened.has_dropped_a_batch);
         let is_failing = matches!(started, Err(OpenError::Io(_)));
         self.host.update_slot(&self.spec.path, |slot| {
             (slot.is_failing, slot.is_foreign) = (is_failing, false)
