@@ -32,7 +32,7 @@ This is what stays. The fear for acknowledged versions was mostly wrong. Two mem
 | | What is done |
 |---|---|
 | A member that has it did not answer | The hand-over waits for every member that is not gone. No member gets its vote back without them all, so that delays no request. |
-| Both are known to have lost it | The partition is bound for doubt, and the version is handed over as it is, [which a seed showed to be wrong](bugs/a-failed-put-is-handed-over-before-a-doubt.md). |
+| Both are known to have lost it | The partition is bound for doubt, and the version was at first handed over as it is, [which a seed showed to be wrong](bugs/a-failed-put-is-handed-over-before-a-doubt.md). |
 | One has lost it unnoticed | This is the run that looks like a failed put. It is disputed, so it is kept and gives an error. |
 
 The oracle's new excuse, `DisputedFailedPut`, takes a write that was never acknowledged, a later claim on its name on some drive, and a map after that with fewer than two voters, whose marks show nothing.
@@ -53,3 +53,29 @@ Roll calls were at first left out, and [a seed found that](bugs/a-failed-put-is-
 | **Count only claims that are later than all the disk has of the name** | Chosen. A claim can miss a put only after its disk has left or gone back. |
 
 By reasoning, an acknowledged version can still be disputed, if two forgotten disks have it, one has missed a later claim, and that one looks when the other has handed over only the claim. It is then kept, and gives an error.
+
+## In a doubt, and after a rebuild
+
+Two cases were left: a doubt, and a rebuilt map that takes the put's disk for a member. In the second nobody hands the put over, and rounds spread it.
+
+| Option | Outcome |
+|---|---|
+| A rebuilt map has every member vet its writes, as after a restore | Tried before. No member shows, so each waits for the others, and 29 scenes failed. |
+| Each node vets its disks before it answers the roll call | Not built. A node would count as unheard for as long as a peer is away, and forgotten disks may bring the claim later. |
+| Record a disk with such a put as rolled back | Not built. It would count as having lost writes in all its partitions, and could cause doubts. |
+| The disk that copies a version judges it by its own claims | Not built. A round may copy an acknowledged claim first, and would then dispute the acknowledged versions beneath it. |
+| **Whoever copies any entry of a name first compares that name at all members** | Chosen (`anti_entropy/passed_over.rs`). |
+
+The sign of a failed put is that one disk alone has it, and lacks a later claim. Any copy of an entry of the name can wipe that out, in either direction. Since every copy comes after a comparison,
+the first comparison to end has seen the disks as they came back, and no barrier is needed. It runs only while a member is *suspect*: it has no vote, and the registry was rebuilt, or it was restored and a doubt is due.
+So it costs a scan or two at each member for each name that differs, and nothing in an ordinary rebuild of a disk. That was not timed.
+
+**A wrong guess:** that rounds and hand-overs make all copies. In a doubt two members vote, and a get's read repair gave the claim to a restored third. So in a doubt a restored member is vetted before it shows.
+
+**With no versions** the put and the conditional write share a register, and to dispute the put would erase the other. So the suspect drops its put, as a hand-over does outside a doubt.
+As there, a put that was sent again after the conditional write, acknowledged, and then lost by all disks but one, looks the same.
+
+**The oracle** changed in two places. `DisputedFailedPut` now covers a doubt too, and an acknowledged version that at most one member had at the time. And a member's version may go back from a write that a later conditional one
+has passed over, after a restore or a rebuild. The check of last copies still judges that drop. `crates/spec` models neither a doubt nor a rebuild beside conditional writes.
+
+By reading, a put is still missed if a disk that has left hands it over while the only copies of the claim are on other disks that have left, and those hand over later.

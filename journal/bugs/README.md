@@ -120,7 +120,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [A failed put appears once survivors are accepted](a-failed-put-is-handed-over-before-a-doubt.md) | **open** |
+| [A failed put appears once survivors are accepted](a-failed-put-is-handed-over-before-a-doubt.md) | fixed |
 | [A disk that was long away brings a removed bucket back](a-long-absence-brings-a-removed-bucket-back.md) | fixed |
 | [minio-js misses keys, or lists for ever](a-next-marker-misleads-minio-js.md) | fixed |
 | [A failed removal or maintenance lands after its opposite was acknowledged](a-failed-change-lands-after-its-opposite.md) | fixed |
@@ -209,7 +209,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Empty keys and keys with a zero byte break listings and expiry](names-are-checked-in-some-places.md) | fixed |
 | [Our nginx file inherits `gzip on`, and true conditions get 412](nginx-compresses-objects.md) | fixed |
 | [`put-back` covers a delete marker that is written during its run](put-back-covers-a-concurrent-marker.md) | fixed |
-| [A failed put appears after a delete by id if it is handed over in a roll call](a-failed-put-is-handed-over-in-a-roll-call.md) | **partly fixed** |
+| [A failed put appears after a delete by id if it is handed over in a roll call](a-failed-put-is-handed-over-in-a-roll-call.md) | fixed |
 | [A listing cannot go on from a page that ends on the empty key](a-page-ends-on-the-empty-key.md) | fixed |
 | [A paged listing of uploads skips an ordinary key after an old one with a zero byte](an-old-zero-key-hides-uploads.md) | fixed |
 | [`disputes` and `settle-disputes` succeed while disks are away](disputes-on-absent-disks-are-passed-over.md) | fixed |

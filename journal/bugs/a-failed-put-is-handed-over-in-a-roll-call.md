@@ -1,6 +1,6 @@
 # A failed put appears after a delete by id if it is handed over in a roll call
 
-Kind: wrong answer. Status: partly fixed. Found by: a fresh seed of the `cluster` campaign, 412003820235658 at commit 426f344b.
+Kind: wrong answer. Status: fixed. Found by: a fresh seed of the `cluster` campaign, 412003820235658 at commit 426f344b.
 
 ## How it showed
 
@@ -17,7 +17,7 @@ It is disputed in a roll call too (`HandOver::seems_passed_over`). There a claim
 
 ## Where else
 
-Lost disks, former members and restored members all ask that one function. Its other exceptions are a doubt, in which reads fail, and a version below the floor, which has rules of its own.
+Lost disks, former members and restored members all ask that one function. Its other exceptions were [a doubt](a-failed-put-is-handed-over-before-a-doubt.md), and a version below the floor, which has rules of its own.
 
 ## Test
 
@@ -29,14 +29,13 @@ Lost disks, former members and restored members all ask that one function. Its o
 Nothing on a request's path. In a roll call, each version that all members lack costs two scans of its name at each of them and on the disk itself, so a name's cost grows with the square of such versions (not timed).
 Its hand-over waits for every member, as their votes do. A key gives errors for as long as its disputed version is current.
 
-## What is left
+## If every map forgets that the disk has left
 
 If every `state_dir` goes back to before the disk left, and the disks do not, the rebuilt map takes it for a member that was never restored. It hands nothing over, and rounds spread its failed put.
 This was found by reading, and then staged.
 
 One fix was tried and taken out: a rebuilt map had every member vet its writes, as a restored one does. Each then waited for the others to show their keys, so no roll call ended, and 29 scenes failed, this one among them.
-To let a hand-over ask members that are still vetting, in `seems_passed_over` alone, changed nothing. Left to try: have each disk note its partitions' seats, so that only a member which its peers saw leave must vet. That takes a new note.
+To let a hand-over ask members that are still vetting, in `seems_passed_over` alone, changed nothing.
 
-`known_issue_a_failed_put_appears_if_every_map_forgets_that_its_disk_has_left`
-
-By reading, a put is also missed if only disks that the map has forgotten have the claim, and they hand over last.
+The fix leaves the map alone. Until the members vote again, [whoever copies an entry first compares its name at all members](../a-failed-put-without-a-quorum.md#in-a-doubt-and-after-a-rebuild), so only names that differ are looked at.
+The tests are `a_failed_put_is_disputed_if_every_map_forgets_that_its_disk_has_left`, which was an expected failure, and the two after it. The last shows that a bucket with no versions had the bug too.
