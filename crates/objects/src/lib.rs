@@ -1,4 +1,6 @@
-//! S3's objects: puts, uploads, tags, locks, expiry and buckets.
+//! S3's objects, made of registers: puts, uploads, tags, locks, expiry and buckets.
+//!
+//! It must not know about HTTP, about replicas' stores, or about upkeep.
 #![allow(missing_docs)]
 
 pub mod coordinator;

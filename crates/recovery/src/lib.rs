@@ -1,4 +1,7 @@
-//! The guards against a restored registry, machine or disk.
+//! The guards against a restored registry, machine or disk, and the notes that a disk keeps about itself.
+//!
+//! A guard delays or refuses a request, and never changes its data. It must not know how a request
+//! is carried out, on either side.
 #![allow(missing_docs)]
 
 pub mod notes;

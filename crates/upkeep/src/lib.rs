@@ -1,4 +1,7 @@
-//! All that a node does unasked.
+//! All that a node does unasked: its disks' lives, anti-entropy, hand-overs, the controller, the
+//! sweep and lifecycle passes. Its `server` gives each call from a peer to the part that answers it.
+//!
+//! It must not know about HTTP, sockets or files: those are passed in.
 #![allow(missing_docs)]
 
 pub mod maintenance;
