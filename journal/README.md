@@ -82,6 +82,7 @@ that passed all its tests could still lose data.
 | [Running a node](running-a-node.md) | A disk is formatted, and a cluster founded, only with leave that is given once. |
 | [Ready, and who is who](ready-and-who-is-who.md) | A node is ready when its own probes find quorums. A name moves to a new address only with the disks that go with it. |
 | [The layers of a node](the-layers-of-a-node.md) | The coordinator, the replicas and upkeep each own their state, above a small shared node. |
+| [Splitting the crate `cluster`](splitting-the-cluster-crate.md) | Seven crates behind one face. No seed's trace changed. |
 | [Fencing recovery off](fencing-recovery-off.md) | The guards against restores moved behind a gate, and 300 seeds kept their traces. One module for all of them would have been an import cycle. |
 | [The console](the-console.md) | Objects are shown through short-lived signed links, and never as pages. |
 | [A manual](a-manual.md) | The docs went from 50,600 words to half of that. [The protocol's corner cases](corner-cases-of-the-protocol.md) and [what the checks allow](what-the-checks-allow.md) moved here. |
@@ -141,6 +142,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Checking the promises with versions](checking-the-promises-with-versions.md) | Versions, lone disks, small extents and upgrades under faults: no loss or wrong answer in 6.6 million requests. Six staged cases fail. |
 | [An oracle that knows the truth](an-oracle-that-knows-the-truth.md) | The simulator now judges by what the drives really held, and not by which faults were set off. |
 | [The seeds that still fail](the-seeds-that-still-fail.md) | Eight campaigns took the failures from one run in 30,000 to one in 300,000. What each was, and which are open. |
+| [Hunting seeds](hunting-seeds.md) | One command runs every campaign, half of the time biased. The rate of failures at each stage. |
 | [A stranger's reading](a-strangers-reading.md) | A newcomer traced a put, a garbage collection and a shed request. Every pointer was right, but ten statements were not. |
 | [Testing the fixes](testing-the-fixes.md) | Fixes that only a seed had vouched for now have scenes. Three fixes of accepting survivors were partial, and one rule replaces them. |
 | [Reading the oracles](reading-the-oracles.md) | An independent reading lists where the oracles still excuse too much, and which changed tests had become weaker. |

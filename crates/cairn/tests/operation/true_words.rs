@@ -221,7 +221,7 @@ fn a_hung_drive_lets_no_other_node_stop_before_the_level_is_raised_either() {
     let path = cluster.config_path(2);
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("max_level = 2", "")).unwrap();
     cluster.spawn(2, &[]);
-    cluster.wait_for_status("the upgrade", |it| (it.level, it.nodes[2].max_level) == (2, Some(3)));
+    cluster.wait_for_status("the upgrade", |it| (it.level, it.nodes[2].max_level) == (2, Some(4)));
     expect_refusal_beside_a_hung_drive(&cluster);
 }
 

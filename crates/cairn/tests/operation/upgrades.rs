@@ -72,7 +72,7 @@ fn a_cluster_is_upgraded_node_by_node_under_load_and_no_request_fails() {
     let refusal = raise(&cluster).unwrap_err();
     let named = ["n1 (", "n2 (", "n3 (", "n4 ("].map(|name| refusal.contains(name));
     assert_eq!(named, [false, true, false, true], "{refusal}");
-    cluster.wait_for_status("two releases", |it| levels(it) == (1, vec![3, 1, 3, 1]));
+    cluster.wait_for_status("two releases", |it| levels(it) == (1, vec![4, 1, 4, 1]));
 
     for node in [3, 1] {
         restart(&mut cluster, &load, node, false);
@@ -81,15 +81,15 @@ fn a_cluster_is_upgraded_node_by_node_under_load_and_no_request_fails() {
     assert!(cluster.admin(&["raise-level"]).unwrap_err().contains("Nothing was done"));
     let early = tag(&cluster, 1).unwrap_err();
     assert!(early.starts_with("501") && early.contains("needs feature level 2"), "{early}");
-    assert!(raise(&cluster).unwrap().contains("now at feature level 3"));
+    assert!(raise(&cluster).unwrap().contains("now at feature level 4"));
     NODES.into_iter().for_each(|node| tag(&cluster, node).unwrap());
     let build = format!("cairn_build_info{{version=\"{}\"}} 1", env!("CARGO_PKG_VERSION"));
     for node in NODES {
         eventually("the metrics to show it", || {
             let metrics = cluster.admin_text(node, "/metrics")?;
             let lines = [
-                "cairn_feature_level 3",
-                "cairn_max_feature_level 3",
+                "cairn_feature_level 4",
+                "cairn_max_feature_level 4",
                 "cairn_map_mismatch 0",
                 &build,
             ];
@@ -110,7 +110,7 @@ fn a_cluster_is_upgraded_node_by_node_under_load_and_no_request_fails() {
     let mut old = Process::spawn(old.args(&cluster.manifest.nodes[2].command[1..]), &log);
     assert!(!eventually("it to stop", || old.status().ok_or_else(String::new)).success());
     let log = fs::read_to_string(log).unwrap();
-    assert!(log.contains("error: the cluster is at feature level 3, and this node knows"), "{log}");
+    assert!(log.contains("error: the cluster is at feature level 4, and this node knows"), "{log}");
     hold_to_old_level(&cluster, 2, false);
     cluster.start(2);
     drop(drained);
@@ -121,10 +121,10 @@ fn a_cluster_is_upgraded_node_by_node_under_load_and_no_request_fails() {
 #[test]
 fn dev_founds_a_cluster_with_every_feature_and_finishes_an_upgrade_by_itself() {
     let status = |cluster: &Cluster| levels(&cluster.wait_for_status("any", |_| true));
-    assert_eq!(status(&Cluster::dev(&[])), (3, vec![3; 3]));
+    assert_eq!(status(&Cluster::dev(&[])), (4, vec![4; 3]));
     let mut cluster = Cluster::dev(&["--set", "cluster.max_level=1"]);
     assert_eq!(status(&cluster), (1, vec![1; 3]));
     cluster.stop_dev();
     cluster.start_dev(&[]);
-    cluster.wait_for_status("the new level", |it| levels(it) == (3, vec![3; 3]));
+    cluster.wait_for_status("the new level", |it| levels(it) == (4, vec![4; 3]));
 }
