@@ -55,6 +55,16 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, job: cairn }
             exp_annotations: { summary: "Objects are disputed, so gets and listings of them fail. See 'An object is disputed'." }
+  - name: a count of the time that lags raises a ticket
+    interval: 1m
+    input_series:
+      - { series: 'cairn_time_in_doubt{job="cairn", instance="n1"}', values: 1x10 }
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: CairnTimeInDoubt
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: cairn }
+            exp_annotations: { summary: "The clocks and the cluster's count of the time differ, so expiry is late or puts fail. See 'The time is in doubt'." }
   - name: only a certificate that is about to expire raises a ticket
     interval: 1m
     input_series:

@@ -66,6 +66,12 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Something is broken, though the cluster is whole. `cairn admin status` says what."
+      - alert: CairnTimeInDoubt
+        expr: max by (job) (cairn_time_in_doubt) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clocks and the cluster's count of the time differ, so expiry is late or puts fail. See 'The time is in doubt'."
       - alert: CairnCertificateExpires
         expr: (cairn_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
         labels: { severity: ticket }

@@ -73,6 +73,7 @@ that passed all its tests could still lose data.
 | [Ignoring what S3 ignores](ignoring-what-s3-ignores.md) | The guard now refuses only what S3 would do, and conditions, checksums, locks and encryption. Ceph's s3-tests went from 1 to 240 of 249. |
 | [Attacking the front door](attacking-the-front-door.md) | An independent check of the new guard, date marks and tags on buckets. An outage, a wrong answer and five misread requests, all mended. |
 | [Versioning through S3](versioning-through-s3.md) | Only an owner destroys an old version, and old versions are never public. A check of rights in the frontend alone lost a race with suspending. |
+| [Only an operator moves the time](only-an-operator-moves-the-time.md) | No leap is believed. A second count, which takes in outages, keeps puts going and bounds default retentions. |
 | [Expiring objects](expiring-objects.md) | An index proposes, and a claim checks that nothing has changed. One claim deletes many versions, and a batch of claims shares its flushes. Removing a rule takes a fence. |
 | [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
 | [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |

@@ -1,5 +1,7 @@
 # One source of time for whatever destroys
 
+[A later rule](only-an-operator-moves-the-time.md) has replaced most of this.
+
 ## The problem
 
 [The guard against leaping clocks](bugs/leaping-clocks-destroy-data.md) had four holes, and two of three users had none. The hard one is the restart: a node cannot tell a year of being off from a leap of a year.

@@ -24,7 +24,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [Two clocks that stood still in an outage end locks and expire new objects](two-clocks-that-stood-still-end-a-lock.md) | **open** |
+| [Two clocks that stood still in an outage end locks and expire new objects](two-clocks-that-stood-still-end-a-lock.md) | fixed |
 | [A bucket that is removed after a false `trust-registry` takes its hidden objects along](a-bucket-removed-after-a-false-word.md) | fixed |
 | [An image that comes after `accept-survivors` loses objects if the floor rises during its hand-over](a-late-image-skips-objects.md) | fixed |
 | [A claim that had lost is finished in a doubt, and replaces the write that had won](a-beaten-claim-is-finished-in-a-doubt.md) | fixed |
@@ -84,14 +84,14 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [An export saves only bytes, and the runbook then erases the disk](an-export-saves-only-bytes.md) | fixed |
 | [Garbage collection writes a wrong read as the chunk, and resets the good bytes](garbage-collection-keeps-a-wrong-read.md) | fixed |
 | [Behind HAProxy, a failed upload after an empty one looks stored](haproxy-hides-connection-close.md) | fixed |
-| [Leaping clocks destroy objects, uploads and locked versions](leaping-clocks-destroy-data.md) | **partly fixed** |
+| [Leaping clocks destroy objects, uploads and locked versions](leaping-clocks-destroy-data.md) | fixed |
 | [`mc mv` destroys an object when its copy fails after the early `200`](mc-takes-a-late-error-for-a-result.md) | fixed |
 | [Our nginx file sends a write again when its node dies](nginx-repeats-a-write.md) | fixed |
 | [One node's setting deletes objects and uploads early](one-nodes-setting-deletes-early.md) | fixed |
 | [The console says that versions are kept, and destroys the only one](the-console-promises-versions-and-destroys-one.md) | fixed |
 | [A put and the removal of its bucket both succeed](a-put-and-the-removal-of-its-bucket-both-succeed.md) | fixed |
 | [Through nginx, a stream that is tried again is still stored empty](nginx-gives-a-spent-stream-a-length.md) | fixed |
-| [Clocks that leap back destroy objects, uploads and default locks](clocks-that-leap-back.md) | **partly fixed** |
+| [Clocks that leap back destroy objects, uploads and default locks](clocks-that-leap-back.md) | fixed |
 | [Of two clocks, the one that is still wrong overrules the one that was put right](a-tie-overrules-a-clock-that-was-put-right.md) | fixed |
 | [A bucket that is created during a leap has nodes with no count believe the leap](a-bucket-made-in-a-leap-vouches-for-it.md) | fixed |
 | [A node that restarts early in its upgrade believes a leap of the clocks](a-restart-in-the-upgrade-believes-a-leap.md) | fixed |
@@ -199,7 +199,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [After clocks that were long ahead are put right, a node that is still ahead gives wrong dates](the-last-wrong-clock-decides-dates.md) | fixed |
 | [One clock that is ahead, with a node away, makes a default retention last for years](one-of-two-clocks-locks-for-years.md) | fixed |
 | [One wrong clock counts twice while a partition moves within its node](one-clock-counts-twice-in-a-move.md) | fixed |
-| [Clocks that leap ahead prolong a default retention by as much](a-few-clocks-ahead-prolong-a-retention.md) | **partly fixed** |
+| [Clocks that leap ahead prolong a default retention by as much](a-few-clocks-ahead-prolong-a-retention.md) | fixed |
 | [`admin keys` leaves out a key that still works](admin-keys-shows-an-old-map.md) | fixed |
 | [Health probes hide the restore of a young snapshot of etcd](health-probes-hide-a-restore-of-etcd.md) | **partly fixed**, and the rest cannot be |
 | [`setup` founds a cluster on misread addresses and columns](setup-misreads-its-list.md) | fixed |

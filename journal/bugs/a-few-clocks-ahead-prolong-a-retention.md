@@ -1,6 +1,6 @@
 # Clocks that leap ahead prolong a default retention by as much
 
-Kind: wrong answer. Status: partly fixed. Found by: a tester of the fixes for clocks, as a lead.
+Kind: wrong answer. Status: fixed. Found by: a tester of the fixes for clocks, as a lead.
 
 **How it showed.** In the simulator, two of five clocks were a year ahead. A put was dated by just those two, and so was locked for a year and a day in place of a day.
 
@@ -26,6 +26,8 @@ A reading must pass the same check before it can break later ties. The check onl
 **Cost.** No call while the clocks are right and the count is current. For a day after a leap ahead, or an outage of over 15 minutes, a node reads up to 16 other clocks every ten seconds. Writes wait for that, and each of those that meet it makes its own calls. While a tie lasts, each write that is dated ahead does so. This was not timed.
 
 ## What is left
+
+[Only an operator now moves the time](../only-an-operator-moves-the-time.md), and a default retention is refused if its date is far ahead of the count, whatever any reading says. `clocks_that_leap_ahead_for_a_moment_prolong_no_default_retention` shows it. Before that, these were left:
 
 If most clocks are ahead, even for a moment, a put in that moment is dated and locked by them. That means most of those that answer, and of 17 at most: in a larger cluster a big minority can by chance be most of those. `known_issue_clocks_that_leap_ahead_for_a_moment_prolong_a_default_retention`
 

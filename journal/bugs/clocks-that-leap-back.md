@@ -1,6 +1,6 @@
 # Clocks that leap back destroy objects, uploads and default locks
 
-Kind: lost data. Status: partly fixed. Found by: a tester of clocks.
+Kind: lost data. Status: fixed. Found by: a tester of clocks.
 
 ## How it showed
 
@@ -42,6 +42,8 @@ The date must be T in the first, and two years less in the second, where T would
 | Use the date mark for the lag | Not built. All new objects of a disk can have that mark, and would expire years late. |
 
 ## What is left
+
+[Only an operator now moves the time](../only-an-operator-moves-the-time.md): every node refuses dates that are far behind the count, for as long as it takes, and `Lag` is gone. The scenes are in `versions/lifecycle/leaps_back.rs`. Before that, these were left:
 
 - The clocks stay behind for over a day, and are then believed. `known_issue_a_leap_back_that_lasts_over_a_day_expires_a_new_object`. To remember the time that they left for good would make everything expire late, and refuse default retentions for ever, after clocks that were ahead are put right. As with [a leap ahead](leaping-clocks-destroy-data.md#what-is-left), only a word from outside could end that.
 - They go back in steps of under 15 minutes, or stand still during an outage. Below feature level 3 no lag is stored. These have no test of their own.

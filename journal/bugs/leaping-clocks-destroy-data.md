@@ -1,6 +1,6 @@
 # Leaping clocks destroy objects, uploads and locked versions
 
-Kind: lost data. Status: partly fixed. Found by: the review of commit fa590a3d.
+Kind: lost data. Status: fixed. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ The other readers of the clocks were gone through. They give dates and ballots, 
 
 ## Test
 
-`versions/lifecycle/leaps.rs` checks an object, an upload and a lock after a restart of all nodes, a lost folder, a second leap, and a start ahead. Each must fail without `Rule::ExpiryWaitsOutLeaps`.
+`versions/lifecycle/leaps.rs` checks an object, an upload and a lock after a restart of all nodes, a lost folder, a second leap, and a start ahead. Each must fail without `Rule::ExpiryByTheCount`.
 The unit tests of `node/calendar.rs` add many small steps.
 
 ## Cost
@@ -42,7 +42,7 @@ The bucket's date alone would do, but nearly every upgrade would then stop expir
 
 ## What is left
 
-Nobody else has checked these arguments yet.
+Nothing. [Only an operator now moves the time](../only-an-operator-moves-the-time.md), which closed all that follows and replaced the day's wait and the oldest bucket's date. The tests below pass under names without `known_issue`.
 
 **A leap that lasts a day is believed.** `known_issue_a_leap_that_lasts_over_a_day_ends_a_lock`
 

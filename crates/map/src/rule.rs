@@ -146,8 +146,8 @@ pub enum Rule {
     OnlySettledVersionsSkipTheJoiner,
     /// Lifecycle rules judge ages by the lower median of several clocks.
     ExpiryByClusterTime,
-    /// They, aborts of uploads and the ends of locks believe a leap ahead only after a day.
-    ExpiryWaitsOutLeaps,
+    /// They, aborts of uploads and the ends of locks also wait for the count of the time.
+    ExpiryByTheCount,
     /// A short day or lifetime of uploads counts only if other nodes have it too.
     LifetimesAreAgreed,
     /// A version expires only if a quorum has it just as the disk that judged it did.
@@ -255,7 +255,7 @@ impl Rule {
         Self::LoneReadsHearTheNodes,
         Self::OnlySettledVersionsSkipTheJoiner,
         Self::ExpiryByClusterTime,
-        Self::ExpiryWaitsOutLeaps,
+        Self::ExpiryByTheCount,
         Self::LifetimesAreAgreed,
         Self::ExpiryIsConditional,
         Self::OnlyNoncurrentExpire,

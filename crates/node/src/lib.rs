@@ -20,7 +20,8 @@ pub use body::Body;
 pub use cairn_wire::*;
 pub use follower::{IdentityLost, ProposeError};
 pub use jobs::{JobState, JobStatus};
-pub use node::{ClusterTime, Node, TimeCount};
+pub use message::TimeCount;
+pub use node::{ClusterTime, Node};
 pub use policy::{Budget, Share};
 pub use upkeep_settings::Upkeep;
 

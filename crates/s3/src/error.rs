@@ -49,7 +49,7 @@ pub fn from_cluster(error: Error) -> S3Error {
         Error::KeyTooLong => (S3ErrorCode::KeyTooLongError, None),
         Error::TooLarge => (S3ErrorCode::EntityTooLarge, None),
         Error::Overloaded => (S3ErrorCode::SlowDown, None),
-        Error::Unavailable => (S3ErrorCode::ServiceUnavailable, None),
+        Error::Unavailable | Error::WrongClocks => (S3ErrorCode::ServiceUnavailable, None),
         Error::Damaged => (S3ErrorCode::InternalError, None),
         Error::NeedsLevel(_) => (S3ErrorCode::NotImplemented, None),
         // Amazon's S3 has no words for these two.

@@ -94,7 +94,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         Rule::Catalogs => return None,
         // Nor has it lifecycle rules. The simulator's `lifecycle` tests miss these.
         Rule::ExpiryByClusterTime
-        | Rule::ExpiryWaitsOutLeaps
+        | Rule::ExpiryByTheCount
         | Rule::LifetimesAreAgreed
         | Rule::ExpiryIsConditional
         | Rule::OnlyNoncurrentExpire

@@ -115,8 +115,12 @@ impl Service for Server {
                 Box::pin(async move { Ok(Reply::Lifetime(self.node.config.upload_lifetime)) })
             }
             Request::TimeLimit => {
-                Box::pin(async move { Ok(Reply::TimeLimit(self.node.time_limit())) })
+                Box::pin(async move { Ok(Reply::TimeLimit(self.node.time_limit_ms())) })
             }
+            Request::TimeCount(accepted) => Box::pin(async move {
+                accepted.into_iter().for_each(|it| self.node.take_time_count(it));
+                Ok(Reply::TimeCount(self.node.time_count()))
+            }),
             Request::Upkeep(question) => Box::pin(async move {
                 let answer = match (self.upkeep.get(), *question) {
                     (Some(answer), question) => answer(question).await?,

@@ -297,6 +297,12 @@ pub enum Error {
     /// Only the versions of a bucket with a lock can have one.
     #[error("the bucket has no Object Lock; have an owner enable versioning, and then the lock")]
     NoBucketLock,
+    /// The clocks can give the write no date, or no default retention. Nothing was written.
+    #[error(
+        "the nodes' clocks disagree with each other or with the cluster's count of the time; have an \
+         operator put them right or, if they are, run `cairn admin accept-time`"
+    )]
+    WrongClocks,
 }
 
 /// Why a name cannot be written.

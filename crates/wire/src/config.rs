@@ -76,8 +76,6 @@ pub struct Config {
     /// A shorter one is off by default, as everything then expires early. It lets a test see a month
     /// pass in seconds, and gains nothing else. See `journal/expiring-objects.md`.
     pub lifecycle_day: Day,
-    /// How long a leap of the clocks must last to be believed, unless that day is shorter.
-    pub leap_wait: Duration,
     /// Finds the tags in an object's metadata, or in what was [kept apart](crate::Description). Only the
     /// frontend knows how they are encoded. With `None`, no lifecycle rule that names a tag applies.
     pub decode_tags: fn(&[u8], Option<Bytes>) -> Option<TagSet>,
@@ -113,7 +111,6 @@ impl Default for Config {
             sweep_every: Duration::from_secs(600),
             upload_lifetime: Duration::from_secs(7 * 24 * 3600),
             lifecycle_day: Day::REAL,
-            leap_wait: Day::REAL.0,
             decode_tags: |_, _| None,
             max_level: Level::LATEST,
             omit: None,

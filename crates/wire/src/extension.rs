@@ -1,7 +1,5 @@
 //! What the index keeps of an object beside the store's own attributes.
 
-use std::num::NonZeroU8;
-
 use cairn_store::{Attributes, Extension, Version};
 use serde::{Deserialize, Serialize};
 
@@ -21,45 +19,19 @@ pub struct ObjectExtension {
     pub pinned_at: Option<Position>,
     /// The write whose bytes it has, if it has been written again without a pin. It orders nothing.
     pub origin: Option<Position>,
-    /// It was dated by clocks that had gone back. Written only from [`cairn_map::Level::FOURTH`] on.
-    pub lag: Option<Lag>,
-}
-
-/// How much later than its date an object may have been made.
-///
-/// One byte is left for it beside a pin and a lock, so it is rounded up, by an eighth at most.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lag(NonZeroU8);
-
-impl Lag {
-    /// The least that is no shorter than `lag_ms`. The longest is over 100,000 years.
-    pub fn covering(lag_ms: u64) -> Option<Self> {
-        (1..=u8::MAX).filter_map(NonZeroU8::new).map(Self).find(|it| it.ms() >= lag_ms)
-    }
-
-    fn ms(self) -> u64 {
-        let (doublings, eighths) = (self.0.get() / 8, u64::from(self.0.get() % 8));
-        (MAX_LEAD_MS / 8 * (8 + eighths)) << doublings
-    }
-}
-
-/// The time from which an object or an upload ages: its date, unless that may lag.
-pub fn aged_from_ms(attributes: &Attributes) -> u64 {
-    let lag_ms = ObjectExtension::of(&attributes.extension).lag.map_or(0, Lag::ms);
-    attributes.modified_ms.saturating_add(lag_ms)
 }
 
 /// The position of a null version, which has no nonce. Its length is fixed so that a lock fits beside it.
 type Pin = [u8; Position::BYTES - size_of::<u32>()];
 
-/// A [`Lag`] may follow it.
 #[derive(Serialize, Deserialize)]
 enum Encoded {
     DeleteMarker,
     Locked(ObjectLock),
-    /// This and the rest are written only from [`cairn_map::Level::THIRD`] on.
+    /// This and the next are written only from [`cairn_map::Level::THIRD`] on.
     PinnedMarker(Pin),
     Pinned(Pin, ObjectLock),
+    /// Written only from [`cairn_map::Level::FOURTH`] on.
     Rewritten(Pin, ObjectLock),
 }
 
@@ -72,14 +44,11 @@ impl ObjectExtension {
         if extension.is_empty() {
             return Self::default();
         }
-        let with_lag = || extension.get().map(|(encoded, lag)| (encoded, Some(lag)));
-        let Some((encoded, lag)) = extension.get().map(|it| (it, None)).or_else(with_lag) else {
-            return Self::default();
-        };
+        let Some(encoded) = extension.get() else { return Self::default() };
         let position = |pin: Pin| {
             Some(Position::from_bytes(std::array::from_fn(|at| pin.get(at).map_or(0, |&it| it))))
         };
-        let plain = Self { lag, ..Self::default() };
+        let plain = Self::default();
         match encoded {
             Encoded::DeleteMarker => Self { is_marker: true, ..plain },
             Encoded::Locked(lock) => Self { lock, ..plain },
@@ -113,14 +82,12 @@ impl VersionId {
 }
 
 impl From<ObjectExtension> for Extension {
-    fn from(
-        ObjectExtension { is_marker, mut lock, pinned_at, origin, lag }: ObjectExtension,
-    ) -> Self {
+    fn from(ObjectExtension { is_marker, mut lock, pinned_at, origin }: ObjectExtension) -> Self {
         // There is room for one. A pin tells the origin too, and a marker has no bytes.
         let position = pinned_at.or(origin.filter(|_| !is_marker));
         let pin = position.and_then(|it| it.to_bytes().first_chunk().copied());
         let encoded = match (is_marker, pin) {
-            (false, None) if lock == ObjectLock::default() && lag.is_none() => {
+            (false, None) if lock == ObjectLock::default() => {
                 return Self::default();
             }
             (false, None) => Encoded::Locked(lock),
@@ -137,8 +104,7 @@ impl From<ObjectExtension> for Extension {
                 }
             }
         };
-        let stored = lag.map_or_else(|| Self::of(&encoded), |lag| Self::of(&(&encoded, lag)));
-        stored.expect("it has 41 bytes at most")
+        Self::of(&encoded).expect("it has 40 bytes at most")
     }
 }
 
@@ -207,38 +173,12 @@ mod tests {
     }
 
     #[test]
-    fn a_lag_fits_beside_all_else_and_outlasts_a_lock_and_a_pin() {
-        let lag = Some(Lag(NonZeroU8::MAX));
-        let plain = ObjectExtension { lag, ..Default::default() };
-        let origin = Some(Position { nonce: 0, ..Position::TOP });
-        let full = ObjectExtension { lock: LONGEST_LOCK, origin, ..plain };
-        for extension in [plain, full, ObjectExtension { is_marker: true, ..plain }] {
-            assert_eq!(ObjectExtension::of(&extension.into()), extension);
-        }
-        let [plain, full] =
-            [plain, full].map(|it| Attributes { extension: it.into(), ..Default::default() });
-        assert_eq!(lasting_attributes(full), plain);
-    }
-
-    #[test]
-    fn a_lag_is_rounded_up_by_an_eighth_at_most() {
-        let lags_ms = std::iter::successors(Some(MAX_LEAD_MS + 1), |it| Some(it + it / 100));
-        for lag_ms in lags_ms.take_while(|&it| it <= crate::LAST_DATE_MS) {
-            assert!((lag_ms..=lag_ms + lag_ms / 8).contains(&Lag::covering(lag_ms).unwrap().ms()));
-        }
-    }
-
-    #[test]
     fn each_form_keeps_its_stored_bytes() {
         let (lock, marker) = (LONGEST_LOCK, ObjectExtension::marker());
         let (pinned_at, pin) = (Some(Position::from_bytes([7; 32])), [7_u8; 28]);
         for (extension, stored) in [
             (marker.into(), Extension::of(&0_u8)),
             (lock.into(), Extension::of(&(1_u8, lock))),
-            (
-                ObjectExtension { lag: Lag::covering(2 * MAX_LEAD_MS), ..marker }.into(),
-                Extension::of(&(0_u8, 8_u8)),
-            ),
             (ObjectExtension { pinned_at, ..marker }.into(), Extension::of(&(2_u8, pin))),
             (
                 ObjectExtension { lock, pinned_at, ..Default::default() }.into(),

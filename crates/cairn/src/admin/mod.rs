@@ -18,6 +18,7 @@ mod service;
 pub mod settings;
 mod status;
 mod tickets;
+pub mod time;
 mod token;
 mod usage;
 
@@ -80,6 +81,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .merge(plots::routes())
         .merge(put_back::routes())
         .merge(settings::routes())
+        .merge(time::routes())
         .merge(disputes::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))

@@ -127,6 +127,10 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
     let running = async {
         nodes.start().await?;
         let has_every_feature = raise_level(&manifest).await;
+        // Or expiry and locks would be late by as long as it was stopped.
+        if let Err(error) = execute(&manifest, Command::AcceptTime { seen_ms: None }).await {
+            eprintln!("cannot accept the time; run `cairn admin accept-time`: {error:#}");
+        }
         folder.publish(&manifest)?;
         // Nobody may be listening any more, and that is no reason to stop.
         let _ = write!(std::io::stdout(), "{}", greeting(&manifest, folder));
@@ -146,10 +150,13 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
 
 /// Finishes an upgrade, since all nodes have started from one program. Says whether that is done.
 async fn raise_level(manifest: &Manifest) -> bool {
-    let client = AdminClient::of(manifest, &manifest.nodes[0]);
     let command = Command::RaiseLevel(crate::admin::hosts::HostChoices::keep_all());
-    let raise = tokio::task::spawn_blocking(move || client.execute(&command));
-    matches!(raise.await, Ok(Ok(_)))
+    execute(manifest, command).await.is_ok()
+}
+
+async fn execute(manifest: &Manifest, command: Command) -> Result<()> {
+    let client = AdminClient::of(manifest, &manifest.nodes[0]);
+    tokio::task::spawn_blocking(move || client.execute(&command)).await?.map(drop)
 }
 
 fn greeting(manifest: &Manifest, folder: &DevFolder) -> String {

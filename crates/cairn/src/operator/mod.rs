@@ -6,6 +6,7 @@ mod put_back;
 mod safe_to_stop;
 mod settings;
 pub(crate) mod tables;
+mod time;
 mod verify;
 mod wait;
 
@@ -150,6 +151,10 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
         Action::Wait { .. } => {
             let status = wait::until_whole(&client, status, &progress)?;
             args.show(&status, tables::headline(&status))
+        }
+        Action::Command(Command::AcceptTime { .. }) if !args.yes => {
+            let done = client.execute(&time::confirmed(&client)?)?;
+            args.show(&done, tables::done(&done))
         }
         Action::Command(command) => {
             let command = &args.with_every_node(command.clone())?;
@@ -335,6 +340,8 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             .into(),
         Command::RemoveHost { name } => format!("Whoever uses {name} will be refused from now on."),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
+        // It asks by itself.
+        Command::AcceptTime { .. } => return None,
         Command::Drain(_)
         | Command::Undrain(_)
         | Command::Maintenance { .. }

@@ -30,6 +30,7 @@ mod runbook;
 mod secrets;
 mod setup;
 mod signals;
+mod time;
 mod true_words;
 mod trusted;
 mod two_histories;

@@ -96,6 +96,7 @@ impl Stage {
             let follower = Follower::new(env.clone(), &snapshot, None, &Config::default()).unwrap();
             tokio::spawn(follower.clone().run());
             let node = Node::new(env.clone(), config.clone(), NodeId(id), follower);
+            node.take_time_count(crate::TimeCount::at(env.runtime.wall_ms()));
             let (upkeep, archive) = (Default::default(), Arc::new(Oblivion));
             servers.push(Server::new(
                 node.clone(),

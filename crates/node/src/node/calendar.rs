@@ -1,46 +1,34 @@
 //! The one source of time for whatever destroys by age, or ends a lock.
 //!
-//! It is the lower median of several nodes' [clocks](super::clock). But they may all follow one source,
-//! and that may go wrong. So each node also counts the time on its steady clock, and goes by that count
-//! until a leap ahead has lasted for a day. Deleting late is always allowed.
+//! The nodes' [clocks](super::clock) may all follow one source, and that may go wrong. So each node
+//! [counts](TimeCount) the time on its steady clock, saves the count, and after a restart takes what the
+//! others have counted meanwhile. Whatever destroys waits for both the clocks and the count.
 //!
-//! The count is saved, and stands still while the node is off. So a long absence looks like a leap,
-//! unless other nodes have counted through it.
-//!
-//! The count follows clocks that go back. But a date from those would soon seem old, so for a day a node
-//! also remembers the time that they have left, and [takes no date](Node::date_by) from them. That time is
-//! saved with the count.
+//! The count begins with the cluster, and stands still while all nodes are off. Only an operator
+//! [moves it](Node::accept_time). Deleting late is always allowed.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use cairn_map::{Day, Rule};
+use cairn_map::{Day, Level, Rule};
+use futures::StreamExt;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 
-use super::clock::{CLOCKS, ClusterTime, MANY_CLOCKS, MAX_LEAD_MS, medians};
-use crate::message::{Reply, Request, TimeLimit};
-use crate::{Error, Instant, Node};
+use super::clock::{CLOCKS, ClusterTime, MANY_CLOCKS, MAX_LEAD_MS};
+use crate::message::{Reply, Request, TimeCount};
+use crate::{Error, Instant, Node, OperationError};
 
-/// The clocks may gain [`MAX_LEAD_MS`] a day on the steady clock, which is one part in so many.
-const DRIFT: u64 = Day::REAL.0.as_millis() as u64 / MAX_LEAD_MS;
-
-const WARNING_INTERVAL: Duration = Duration::from_secs(60);
-
-/// For so long, clocks that have borne out a leap ahead are not asked again.
-const CONFIRMATION_LASTS: Duration = Duration::from_secs(10);
-
-/// For the operator.
-pub const LEAP_WARNING: &str = "the nodes' clocks have leapt ahead, or most nodes were off, so \
-     for a day expiry and locks do not count that time; check the clocks now";
+/// A count that is this close to the clocks has nothing to learn from other nodes.
+const IN_STEP_MS: u64 = 250;
+const NODES_AT_ONCE: usize = 256;
 
 /// A time that has surely come. Only [`Node::trusted_time`] makes one.
 #[derive(Debug, Clone, Copy)]
 pub struct TrustedTime {
     now_ms: u64,
     day: Day,
-    is_held_back: bool,
 }
 
 impl TrustedTime {
@@ -62,108 +50,28 @@ impl TrustedTime {
     pub fn until_midnight(self) -> Duration {
         Duration::from_millis(self.day.midnight_after(self.now_ms, 0) - self.now_ms)
     }
-
-    /// Whether the clocks show a later time, which is not believed yet.
-    pub fn is_held_back(self) -> bool {
-        self.is_held_back
-    }
 }
 
-/// A node's own count of the time, as of some moment. Times are in milliseconds since 1970.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TimeCount {
-    /// This time has come.
-    trusted_ms: u64,
-    /// Clocks that show a later time than this have leapt.
-    limit_ms: u64,
-    leap: Option<Leap>,
-    anchor: Option<Anchor>,
-    /// A count may have begun in a leap. It vouches for no time until it has lasted as long as one must.
-    proven_in: Duration,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Leap {
-    /// The least that the clocks have shown since, counted on to the present. Only this will be
-    /// believed, so a further leap gets a wait of its own.
-    time_ms: u64,
-    lasted: Duration,
-}
-
-/// A time that was once trusted. It does not follow clocks that leap back.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-struct Anchor {
-    /// Counted on to the present, from when the clocks last bore it out.
-    time_ms: u64,
-    lapses_in: Duration,
-}
-
-impl TimeCount {
-    fn up_to(limit_ms: u64) -> Self {
-        let trusted_ms = limit_ms.saturating_sub(MAX_LEAD_MS);
-        Self { trusted_ms, limit_ms, leap: None, anchor: None, proven_in: Duration::ZERO }
-    }
-
-    fn believe_up_to(&mut self, limit_ms: u64) {
-        *self = Self { anchor: self.anchor, proven_in: self.proven_in, ..Self::up_to(limit_ms) };
-    }
-
-    fn after(self, elapsed: Duration) -> Self {
-        let later = |time_ms: u64| time_ms.saturating_add(elapsed.as_millis() as u64);
-        let drift_ms = if self.leap.is_some() { 0 } else { elapsed.as_millis() as u64 / DRIFT };
-        Self {
-            trusted_ms: later(self.trusted_ms),
-            limit_ms: later(self.limit_ms).saturating_add(drift_ms),
-            leap: self
-                .leap
-                .map(|it| Leap { time_ms: later(it.time_ms), lasted: it.lasted + elapsed }),
-            anchor: self
-                .anchor
-                .filter(|it| elapsed < it.lapses_in)
-                .map(|it| Anchor { time_ms: later(it.time_ms), lapses_in: it.lapses_in - elapsed }),
-            proven_in: self.proven_in.saturating_sub(elapsed),
-        }
-    }
-
-    /// Takes in a reading of the clocks. A leap is believed once it has lasted for `wait`.
-    fn observe(&mut self, ClusterTime { earliest_ms, latest_ms }: ClusterTime, wait: Duration) {
-        if let Some(leap) = self.leap.filter(|it| it.lasted >= wait) {
-            self.believe_up_to(leap.time_ms.saturating_add(MAX_LEAD_MS));
-        }
-        // Clocks that are put back must not be free to leap again.
-        self.limit_ms = self.limit_ms.min(latest_ms.saturating_add(MAX_LEAD_MS));
-        if earliest_ms <= self.limit_ms {
-            (self.trusted_ms, self.leap) = (earliest_ms, None);
-        } else {
-            let leap =
-                self.leap.get_or_insert(Leap { time_ms: earliest_ms, lasted: Duration::ZERO });
-            leap.time_ms = leap.time_ms.min(earliest_ms);
-        }
-        if self.before_leap_back_ms(earliest_ms).is_none() {
-            // The count stays behind for a day after clocks have returned from a leap back.
-            let kept_ms = self.anchor.map_or(0, |it| it.time_ms).min(earliest_ms);
-            self.anchor = Some(Anchor { time_ms: kept_ms.max(self.trusted_ms), lapses_in: wait });
-        }
-    }
-
-    /// The time that a clock has left, if it has leapt back to show `shown_ms`.
-    fn before_leap_back_ms(self, shown_ms: u64) -> Option<u64> {
-        self.anchor.map(|it| it.time_ms).filter(|&it| shown_ms.saturating_add(MAX_LEAD_MS) < it)
-    }
+/// What came of reading the clocks.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Reading {
+    pub time: ClusterTime,
+    pub at: Instant,
+    /// Whether another node then told a count.
+    pub has_heard_a_count: bool,
 }
 
 /// What one node knows of the time.
 #[derive(Default)]
 pub struct Calendar {
     count: Mutex<Option<(TimeCount, Instant)>>,
-    /// The upper median that was last read, less what the steady clock showed then; or 0.
-    latest_origin_ms: AtomicU64,
-    /// The same, from the last reading that was neither split nor outvoted. It is not saved, so no outage
-    /// has set it back.
-    agreed_origin_ms: AtomicU64,
-    /// The time that many clocks last bore out, and when.
-    confirmed: Mutex<Option<(u64, Instant)>>,
-    warned_of_contest: Mutex<Option<Instant>>,
+    last: Mutex<Option<Reading>>,
+    /// Whether this process has found the cluster to be new.
+    may_begin: AtomicBool,
+    /// The count should be saved now.
+    moved: Notify,
+    /// The last reading that a write asked for, and when it began. It is locked meanwhile.
+    pub(super) for_dates: tokio::sync::Mutex<Option<(Reading, Instant)>>,
 }
 
 impl Node {
@@ -171,221 +79,189 @@ impl Node {
     pub async fn trusted_time(self: &Arc<Self>) -> Result<TrustedTime, Error> {
         let obeys = |rule| self.peek_map().obeys(rule);
         let day = self.agreed_day().await;
-        let time = self.cluster_time().await?;
-        let origin_ms = time.latest_ms.saturating_sub(self.now().0.as_millis() as u64);
-        self.calendar.latest_origin_ms.store(origin_ms, Relaxed);
-        let count = self.count_with(time, day.0.min(self.config.leap_wait)).await;
-        if !time.is_split() && !self.is_outvoted(time.latest_ms).await {
-            self.calendar.agreed_origin_ms.store(origin_ms, Relaxed);
-        }
+        let clocks = if self.time_count().is_current { CLOCKS } else { MANY_CLOCKS };
+        let shown_ms = self.read_time(clocks).await?.time.earliest_ms;
         let now_ms = if !obeys(Rule::ExpiryByClusterTime) || !obeys(Rule::RetentionByClusterTime) {
             self.env.runtime.wall_ms()
-        } else if !obeys(Rule::ExpiryWaitsOutLeaps) {
-            time.earliest_ms
+        } else if !obeys(Rule::ExpiryByTheCount) {
+            shown_ms
         } else {
-            count.trusted_ms
+            shown_ms.min(self.time_count().sure_ms.unwrap_or(0))
         };
-        Ok(TrustedTime { now_ms, day, is_held_back: count.leap.is_some() })
+        Ok(TrustedTime { now_ms, day })
     }
 
-    /// About what [`ClusterTime::latest_ms`] would be now, but for a leap back. It costs no call.
+    /// No earlier than the present, unless most clocks have stood still. It costs no call.
     pub fn latest_time_ms(&self) -> u64 {
-        let own_ms = self.env.runtime.wall_ms();
-        let shown_ms = self.counted_from(&self.calendar.latest_origin_ms).unwrap_or(own_ms);
-        // The anchor has stood still for as long as this node was off.
-        self.before_leap_back_ms(shown_ms).map_or(shown_ms, |it| it.max(own_ms))
+        let (own_ms, count) = (self.env.runtime.wall_ms(), self.time_count());
+        let shown_ms = self.last_shown().map_or(own_ms, |it| it.latest_ms);
+        if count.is_far_beyond(shown_ms) { own_ms.max(count.dating_ms) } else { shown_ms }
     }
 
-    fn counted_from(&self, origin_ms: &AtomicU64) -> Option<u64> {
-        let origin_ms = origin_ms.load(Relaxed);
-        (origin_ms != 0).then(|| origin_ms.saturating_add(self.now().0.as_millis() as u64))
+    /// The count as of now.
+    pub fn time_count(&self) -> TimeCount {
+        let kept = *self.calendar.count.lock();
+        kept.map(|(count, at)| count.after(self.whole_ms() - at)).unwrap_or_default()
     }
 
-    /// The date of what is made now, given the clocks that were `heard`.
-    ///
-    /// There is none if the cluster's clocks have gone back and this node's has not. Either they have gone
-    /// wrong, and their date would have things expire early, or they were put right, and its own is false.
-    /// Nor is there one if they are split, unless this node's half is known to have kept time, or if the
-    /// few that were heard have leapt ahead of the rest.
-    pub async fn date_by(self: &Arc<Self>, heard: ClusterTime) -> Result<u64, Error> {
-        let mut time = heard;
-        if self.contests(time.latest_ms) {
-            time = Box::pin(self.cluster_time()).await?;
-            if self.contests(time.earliest_ms) {
-                return Err(self.refuse_date(
-                    "most clocks have gone back and this node's has not, so it refuses writes that \
-                     need a date; put the wrong clocks right",
-                ));
+    /// What the clocks would show now, by their last reading.
+    pub fn last_shown(&self) -> Option<ClusterTime> {
+        self.calendar.last.lock().map(|it| it.time.after(self.now() - it.at))
+    }
+
+    /// Why an operator should look at the clocks, by their last reading.
+    pub fn time_problem(&self) -> Option<String> {
+        let (time, count) = (self.last_shown()?, self.time_count());
+        let span = |ms: u64| format!("{} h {} min", ms / 3_600_000, ms / 60_000 % 60);
+        let what = match count.sure_ms {
+            _ if time.is_split() => {
+                return Some("half of the clocks in reach are far from the rest; set them".into());
             }
-        }
-        if !time.is_split() {
-            if self.is_outvoted(time.latest_ms).await {
-                return Err(self.refuse_date(
-                    "some clocks are far ahead of the rest, so this node refuses writes that they \
-                     would date; put the wrong clocks right",
-                ));
+            _ if count.is_far_beyond(time.latest_ms) => format!(
+                "the clocks are {} behind the cluster's count of the time, so puts are refused",
+                span(count.dating_ms - time.latest_ms)
+            ),
+            Some(sure_ms) if time.earliest_ms <= sure_ms.saturating_add(MAX_LEAD_MS) => {
+                return None;
             }
-            return Ok(time.latest_ms);
-        }
-        // The half that has leapt may have been put right, so this node does not overrule its own clock.
-        let is_own = |it: &u64| it.abs_diff(self.env.runtime.wall_ms()) <= MAX_LEAD_MS;
-        Box::pin(self.break_tie(time)).await.filter(is_own).ok_or_else(|| {
-            self.refuse_date(
-                "the clocks in reach are evenly split, so this node refuses writes that need a \
-                 date; put the wrong clocks right, or start every node",
-            )
-        })
-    }
-
-    /// Whether most clocks are far behind `shown_ms`, or half are and the others may have leapt. They are
-    /// asked only if it is far ahead of the count, which a wrong reading does not move ahead.
-    async fn is_outvoted(self: &Arc<Self>, shown_ms: u64) -> bool {
-        let is_behind = |time_ms: u64| time_ms.saturating_add(MAX_LEAD_MS) < shown_ms;
-        if !self.time_count().is_some_and(|it| is_behind(it.trusted_ms))
-            || !self.confirmed_ms().is_none_or(is_behind)
-        {
-            return false;
-        }
-        let Ok(time) = Box::pin(self.read_clocks(MANY_CLOCKS)).await else { return false };
-        if time.is_split() && !self.has_later_half_kept_time(time) {
-            return is_behind(time.earliest_ms);
-        }
-        *self.calendar.confirmed.lock() = Some((time.latest_ms, self.now()));
-        is_behind(time.latest_ms)
-    }
-
-    fn confirmed_ms(&self) -> Option<u64> {
-        let (time_ms, at) = (*self.calendar.confirmed.lock())?;
-        let age = self.now() - at;
-        (age < CONFIRMATION_LASTS).then(|| time_ms.saturating_add(age.as_millis() as u64))
-    }
-
-    /// Whether a clock that shows this has not leapt since the clocks last agreed.
-    fn has_stayed(&self, shown_ms: u64) -> bool {
-        let agreed_ms = self.counted_from(&self.calendar.agreed_origin_ms);
-        agreed_ms.is_some_and(|it| it.abs_diff(shown_ms) <= MAX_LEAD_MS)
-    }
-
-    fn has_later_half_kept_time(&self, split: ClusterTime) -> bool {
-        self.has_stayed(split.latest_ms) || self.has_leapt_back(split.earliest_ms)
-    }
-
-    /// The side of a `split` that has kept time, if the other is known to have leapt.
-    async fn break_tie(self: &Arc<Self>, split: ClusterTime) -> Option<u64> {
-        let ClusterTime { earliest_ms, latest_ms } = split;
-        if self.has_later_half_kept_time(split) {
-            return Some(latest_ms);
-        } else if !self.has_stayed(earliest_ms) {
-            return None;
-        }
-        // Too early a date destroys data, and both clocks of a machine stand still while it is
-        // suspended. So the others' counts must deny the later time too.
-        let (asked, limits) = (self.now(), self.time_limits().await);
-        let now_ms = earliest_ms + (self.now() - asked).as_millis() as u64;
-        let denies = |limit: &Option<TimeLimit>| limit.is_some_and(|it| it.limit_ms < latest_ms);
-        (limits.len() >= 2 && limits.iter().all(denies)).then_some(now_ms)
-    }
-
-    /// The error for a write that the clocks leave in doubt. The log gives the `reason`.
-    pub fn refuse_date(&self, reason: &str) -> Error {
-        let mut warned = self.calendar.warned_of_contest.lock();
-        if warned.is_none_or(|it| self.now() - it >= WARNING_INTERVAL) {
-            *warned = Some(self.now());
-            tracing::warn!(path = "date-contested", "{reason}");
-        }
-        Error::Unavailable
-    }
-
-    fn contests(&self, shown_ms: u64) -> bool {
-        self.has_leapt_back(shown_ms) && !self.has_leapt_back(self.env.runtime.wall_ms())
-    }
-
-    /// Whether a clock that shows this is far behind a time that was trusted within the last day.
-    pub fn has_leapt_back(&self, shown_ms: u64) -> bool {
-        self.before_leap_back_ms(shown_ms).is_some()
-    }
-
-    /// That time.
-    pub fn before_leap_back_ms(&self, shown_ms: u64) -> Option<u64> {
-        self.time_count()?.before_leap_back_ms(shown_ms)
-    }
-
-    /// The count as of now. A new node has none until it has read the clocks.
-    pub fn time_count(&self) -> Option<TimeCount> {
-        self.calendar.count.lock().map(|(count, at)| count.after(self.whole_ms() - at))
-    }
-
-    /// Goes on from a count that was saved.
-    pub fn resume_time_count(&self, saved: Option<TimeCount>) {
-        *self.calendar.count.lock() = saved.map(|it| (it, self.whole_ms()));
-    }
-
-    /// The first count of a node that cannot ask for others, as it is upgraded from a release that kept none.
-    /// That believed its clocks, so the time at which it last ran will do.
-    pub fn count_for_upgrade(&self, last_ran_ms: Option<u64>) -> Option<TimeCount> {
-        if self.may_send(&Request::TimeLimit) {
-            return None;
-        }
-        let limit_ms = self.oldest_bucket_ms().max(last_ran_ms)?.saturating_add(MAX_LEAD_MS);
-        let proven_in = self.config.lifecycle_day.0.min(self.config.leap_wait);
-        Some(TimeCount { proven_in, ..TimeCount::up_to(limit_ms) })
-    }
-
-    pub fn time_limit(&self) -> Option<TimeLimit> {
-        let count = self.time_count()?;
-        Some(TimeLimit { limit_ms: count.limit_ms, is_proven: count.proven_in.is_zero() })
-    }
-
-    /// Those of this node and a few others, or none if they cannot be asked yet.
-    async fn time_limits(self: &Arc<Self>) -> Vec<Option<TimeLimit>> {
-        if !self.may_send(&Request::TimeLimit) {
-            return Vec::new();
-        }
-        let reading = |reply| if let Reply::TimeLimit(it) = reply { Some(it) } else { None };
-        self.poll(CLOCKS, || Request::TimeLimit, reading, self.time_limit(), |_, _| false).await
-    }
-
-    async fn count_with(self: &Arc<Self>, time: ClusterTime, wait: Duration) -> TimeCount {
-        let is_believed = self.time_limit().is_some_and(|it| it.limit_ms >= time.earliest_ms);
-        let limits = if is_believed { Vec::new() } else { self.time_limits().await };
-        let proven =
-            |limit: &Option<TimeLimit>| limit.filter(|it| it.is_proven).map(|it| it.limit_ms);
-        let mut proven_ms = Vec::from_iter(limits.iter().map(proven));
-        proven_ms.sort_unstable();
-        let (mut kept, now) = (self.calendar.count.lock(), self.whole_ms());
-        let mut count = match *kept {
-            Some((count, at)) => count.after(now - at),
-            None => {
-                let limit_ms = self.first_limit_ms(time, &limits);
-                TimeCount { proven_in: wait, ..TimeCount::up_to(limit_ms) }
-            }
+            Some(sure_ms) => format!(
+                "the cluster's count of the time is {} behind the clocks, as after an outage of all \
+                 nodes, so expiry and the ends of locks are that late",
+                span(time.earliest_ms - sure_ms)
+            ),
+            None => "it has no count of the time, so nothing expires and no lock ends".into(),
         };
-        if let Some([Some(limit_ms), _]) = medians(&proven_ms)
-            && limit_ms >= time.earliest_ms
-        {
-            count.believe_up_to(limit_ms);
-        }
-        let had_leapt = count.leap.is_some();
-        count.observe(time, wait);
-        if count.leap.is_some() && !had_leapt {
-            tracing::warn!(path = "clocks-leapt", "{LEAP_WARNING}");
-        }
-        kept.insert((count, now)).0
+        Some(format!("{what}; put the clocks right or, if they are, run `cairn admin accept-time`"))
     }
 
-    /// Where a new count begins. It must not believe a leap that another node is waiting out.
-    ///
-    /// If all counts are lost, the oldest bucket's date stands in for them, as if the nodes had been
-    /// off since. A newer one may be of this very leap.
-    fn first_limit_ms(&self, time: ClusterTime, limits: &[Option<TimeLimit>]) -> u64 {
-        let counted_ms = limits.iter().flatten().map(|it| it.limit_ms).min();
-        let known_ms = self.oldest_bucket_ms().filter(|_| counted_ms.is_none());
-        let start_ms = time.latest_ms.min(known_ms.unwrap_or(u64::MAX));
-        start_ms.saturating_add(MAX_LEAD_MS).min(counted_ms.unwrap_or(u64::MAX))
+    /// Goes on from a count that was saved, before an outage of unknown length.
+    pub fn resume_time_count(&self, saved: TimeCount) {
+        self.change_count(|it| *it = TimeCount { is_current: false, ..saved });
     }
 
-    fn oldest_bucket_ms(&self) -> Option<u64> {
-        self.peek_map().buckets().map(|it| it.created_ms).filter(|&it| it > 0).min()
+    /// The cluster has never held an object, so its count may begin at whatever the clocks show.
+    pub fn let_time_count_begin(&self) {
+        self.calendar.may_begin.store(true, Relaxed);
+        self.calendar.moved.notify_one();
+    }
+
+    /// Done when the count should be saved ahead of its turn.
+    pub async fn until_time_count_moves(&self) {
+        self.calendar.moved.notified().await;
+    }
+
+    /// Takes in a count that an operator has set through another node.
+    pub fn take_time_count(&self, accepted: TimeCount) {
+        self.change_count(|it| it.learn(&[accepted], 0));
+        *self.calendar.last.lock() = None;
+        self.calendar.moved.notify_one();
+    }
+
+    /// The latest time that a node of level 3 may believe.
+    pub fn time_limit_ms(&self) -> Option<u64> {
+        Some(self.time_count().sure_ms?.saturating_add(MAX_LEAD_MS))
+    }
+
+    /// What [`accept_time`](Self::accept_time) would move the count to.
+    pub async fn time_to_accept(self: &Arc<Self>) -> Result<u64, OperationError> {
+        let time = self.read_time(MANY_CLOCKS).await.ok().map(|it| it.time);
+        Ok(time.filter(|it| !it.is_split()).ok_or(OperationError::UnknownTime)?.earliest_ms)
+    }
+
+    /// Moves the count to what most clocks show, unless that is far from what the operator has `seen_ms`.
+    /// Below [`Level::FOURTH`] no other node can be told.
+    pub async fn accept_time(self: &Arc<Self>, seen_ms: Option<u64>) -> Result<(), OperationError> {
+        let told = self.tell_every_node(None).await?.into_iter();
+        let (time_ms, at) = (self.time_to_accept().await?, self.now());
+        if seen_ms.is_some_and(|it| it.abs_diff(time_ms) > MAX_LEAD_MS) {
+            return Err(OperationError::TimeHasChanged);
+        }
+        let last = told.map(|it| it.acceptance).fold(self.time_count().acceptance, u64::max);
+        let accepted = TimeCount { acceptance: last.saturating_add(1), ..TimeCount::at(time_ms) };
+        tracing::warn!(path = "time-accepted", "an operator has accepted the clocks' time");
+        self.take_time_count(accepted.after(self.now() - at));
+        self.tell_every_node(Some(self.time_count())).await.map(drop)
+    }
+
+    /// Gives the other nodes' counts. Most must answer, so that the next acceptance hears of this one.
+    /// The rest ask for it when they find their counts at odds with the clocks.
+    async fn tell_every_node(
+        self: &Arc<Self>,
+        accepted: Option<TimeCount>,
+    ) -> Result<Vec<TimeCount>, OperationError> {
+        if !self.may_send(&Request::TimeCount(None)) {
+            return Ok(Vec::new());
+        }
+        let peers = Vec::from_iter(self.map().node_ids().filter(|&it| it != self.id));
+        let least = peers.len().div_ceil(2);
+        let tell = |peer| async move {
+            let call = self.call(peer, Request::TimeCount(accepted));
+            count_in(self.env.runtime.within(self.config.quorum_timeout, call).await?.ok()?)
+        };
+        let answers = futures::stream::iter(peers).map(tell).buffered(NODES_AT_ONCE);
+        let counts = Vec::from_iter(answers.collect::<Vec<_>>().await.into_iter().flatten());
+        (counts.len() >= least).then_some(counts).ok_or(OperationError::Unratified)
+    }
+
+    /// Reads up to so many clocks, and the others' counts if this node's is out of step with them.
+    pub(super) async fn read_time(self: &Arc<Self>, clocks: usize) -> Result<Reading, Error> {
+        let clocks_ms = self.read_clocks(clocks).await?;
+        let (time, at, own) = (ClusterTime::of(&clocks_ms), self.now(), self.time_count());
+        let is_in_step = own.bears_out(time.latest_ms)
+            && own.sure_ms.is_some_and(|it| it.abs_diff(time.earliest_ms) <= IN_STEP_MS);
+        let others = if is_in_step { Vec::new() } else { self.others_counts(time).await };
+        // Two clocks that stood still in the outage may be all that answer at first.
+        let agreeing = clocks_ms.iter().filter(|it| it.abs_diff(time.earliest_ms) <= MAX_LEAD_MS);
+        let is_of_most = agreeing.count() > self.peek_map().node_count().min(MANY_CLOCKS) / 2;
+        let reading =
+            Reading { time, at, has_heard_a_count: others.iter().any(|it| it.sure_ms.is_some()) };
+        let last = self.calendar.last.lock().replace(reading);
+        let shown = time.after(self.now() - at);
+        self.change_count(|count| {
+            count.learn(&others, shown.latest_ms);
+            if count.sure_ms.is_none() && self.calendar.may_begin.load(Relaxed) {
+                *count = TimeCount::at(shown.earliest_ms);
+            }
+            if !time.is_split() {
+                count
+                    .allow_for_drift(shown.latest_ms, last.map_or(Duration::ZERO, |it| at - it.at));
+                if !count.is_current && is_of_most {
+                    count.dating_ms = count.dating_ms.max(shown.earliest_ms);
+                    count.is_current = true;
+                }
+            }
+        });
+        Ok(reading)
+    }
+
+    /// Those of a few nodes, or none if they cannot be asked yet.
+    async fn others_counts(self: &Arc<Self>, shown: ClusterTime) -> Vec<TimeCount> {
+        let level = self.peek_map().active_level();
+        let request: fn() -> Request = match level {
+            _ if level >= Level::FOURTH => || Request::TimeCount(None),
+            Level::THIRD => || Request::TimeLimit,
+            _ => return Vec::new(),
+        };
+        let reading = |reply| count_in(reply).map(Some);
+        let mut counts = Vec::from_iter(
+            self.poll(CLOCKS, request, reading, None, |_, _| false).await.into_iter().flatten(),
+        );
+        let acceptance = self.time_count().acceptance;
+        if level == Level::THIRD && acceptance > 0 {
+            // Nothing tells whether the operator has been to those nodes too.
+            for count in &mut counts {
+                let sure_ms = count.sure_ms.map(|it| it.min(shown.latest_ms));
+                *count = TimeCount { acceptance, sure_ms, ..*count };
+            }
+        }
+        counts
+    }
+
+    fn change_count(&self, change: impl FnOnce(&mut TimeCount)) {
+        let (mut kept, now) = (self.calendar.count.lock(), self.whole_ms());
+        let mut count = kept.map(|(count, at)| count.after(now - at)).unwrap_or_default();
+        change(&mut count);
+        *kept = Some((count, now));
     }
 
     /// The steady clock, cut so that the count loses no fractions from one reading to the next.
@@ -394,68 +270,13 @@ impl Node {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const MINUTE_MS: u64 = 60_000;
-    const DAY: u64 = 24 * 60;
-    const YEAR: u64 = 365 * DAY;
-
-    /// The clocks are ahead by so many minutes for so many, and are read once a minute. Gives how far
-    /// ahead the trusted time is at the end.
-    fn lead_after(steps: &[(u64, u64)]) -> u64 {
-        let mut true_ms = 50 * YEAR * MINUTE_MS;
-        let mut count = TimeCount::up_to(true_ms + steps[0].0 * MINUTE_MS + MAX_LEAD_MS);
-        for &(ahead, minutes) in steps {
-            for _ in 0..minutes {
-                true_ms += MINUTE_MS;
-                count = count.after(Duration::from_millis(MINUTE_MS));
-                let shown_ms = true_ms + ahead * MINUTE_MS;
-                count.observe(
-                    ClusterTime { earliest_ms: shown_ms, latest_ms: shown_ms },
-                    Day::REAL.0,
-                );
-            }
+fn count_in(reply: Reply) -> Option<TimeCount> {
+    match reply {
+        Reply::TimeCount(count) => Some(count),
+        Reply::TimeLimit(limit_ms) => {
+            let sure_ms = limit_ms.map(|it| it.saturating_sub(MAX_LEAD_MS));
+            Some(TimeCount { sure_ms, ..TimeCount::default() })
         }
-        (count.trusted_ms - true_ms) / MINUTE_MS
-    }
-
-    #[test]
-    fn each_leap_is_believed_only_once_it_has_lasted_for_a_day() {
-        assert_eq!(lead_after(&[(0, 1), (YEAR, DAY)]), 0);
-        assert_eq!(lead_after(&[(0, 1), (YEAR, DAY + 1)]), YEAR);
-        assert_eq!(lead_after(&[(0, 1), (20, DAY - 1), (YEAR, DAY)]), 20);
-        assert_eq!(lead_after(&[(0, 1), (20, DAY - 1), (YEAR, 2 * DAY)]), YEAR);
-        assert_eq!(lead_after(&[(0, 1), (YEAR, DAY - 1), (0, 1), (YEAR, DAY)]), 0);
-    }
-
-    #[test]
-    fn clocks_that_were_once_ahead_are_not_free_to_leap_again() {
-        assert_eq!(lead_after(&[(2 * YEAR, 5), (0, 1), (YEAR, DAY)]), 0);
-    }
-
-    #[test]
-    fn small_steps_add_up_to_a_leap_and_slow_drift_does_not() {
-        assert_eq!(lead_after(&Vec::from_iter((0..DAY).map(|it| (it * 10, 1)))), 10);
-        assert_eq!(lead_after(&Vec::from_iter((0..=30).map(|it| (it * 10, DAY)))), 300);
-    }
-
-    #[test]
-    fn the_time_before_a_leap_back_is_remembered_for_a_day() {
-        let mut count = TimeCount::up_to(50 * YEAR * MINUTE_MS);
-        for minute in 0..2 * DAY {
-            let true_ms = (50 * YEAR + minute) * MINUTE_MS;
-            let shown_ms = true_ms - minute.min(1) * YEAR * MINUTE_MS;
-            count.observe(ClusterTime { earliest_ms: shown_ms, latest_ms: shown_ms }, Day::REAL.0);
-            let expected = (1..DAY).contains(&minute).then_some(true_ms);
-            assert_eq!(count.before_leap_back_ms(shown_ms), expected);
-            count = count.after(Duration::from_millis(MINUTE_MS));
-        }
-    }
-
-    #[test]
-    fn a_saved_count_has_the_bytes_of_its_samples() {
-        cairn_samples::Samples::default().of::<TimeCount>().check("time");
+        _ => None,
     }
 }

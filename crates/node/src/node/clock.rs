@@ -5,6 +5,7 @@
 //! makes nothing expire early, whichever way it is wrong and whenever.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -14,7 +15,7 @@ use crate::{Error, Node};
 
 /// How many clocks are asked, this node's included.
 pub(super) const CLOCKS: usize = 5;
-/// The same, to check a time that has leapt ahead. A wrong minority may be most of a few.
+/// The same, to check a time that the count does not bear out. A wrong minority may be most of a few.
 pub(super) const MANY_CLOCKS: usize = MAX_TRIES + 1;
 /// How many nodes in service are tried in place of those that fail, and then how many others.
 const MAX_TRIES: usize = 16;
@@ -45,6 +46,16 @@ impl ClusterTime {
     pub fn is_split(self) -> bool {
         self.latest_ms - self.earliest_ms > MAX_LEAD_MS
     }
+
+    pub(super) fn is_near(self, other: Self) -> bool {
+        let earliest_ms = self.earliest_ms.abs_diff(other.earliest_ms);
+        earliest_ms.max(self.latest_ms.abs_diff(other.latest_ms)) <= MAX_LEAD_MS
+    }
+
+    pub(super) fn after(self, elapsed: Duration) -> Self {
+        let later = |time_ms: u64| time_ms.saturating_add(elapsed.as_millis() as u64);
+        Self { earliest_ms: later(self.earliest_ms), latest_ms: later(self.latest_ms) }
+    }
 }
 
 /// The lower and the upper median of two or more readings.
@@ -56,17 +67,16 @@ pub(super) fn medians<T: Copy>(sorted: &[T]) -> Option<[T; 2]> {
 impl Node {
     /// Reads the clocks of a few nodes. It fails if no other node answers.
     pub async fn cluster_time(self: &Arc<Self>) -> Result<ClusterTime, Error> {
-        self.read_clocks(CLOCKS).await
+        Ok(ClusterTime::of(&self.read_clocks(CLOCKS).await?))
     }
 
-    /// The same for up to `count` nodes.
-    pub(super) async fn read_clocks(self: &Arc<Self>, count: usize) -> Result<ClusterTime, Error> {
+    /// The readings of two to `count` nodes, sorted.
+    pub(super) async fn read_clocks(self: &Arc<Self>, count: usize) -> Result<Vec<u64>, Error> {
         let reading = |reply| if let Reply::Clock(wall_ms) = reply { Some(wall_ms) } else { None };
         let agree = |low, high| high - low <= AGREEMENT_MS;
         let own_ms = self.env.runtime.wall_ms();
         let found = self.poll(count, || Request::Clock, reading, own_ms, agree).await;
-        let [earliest_ms, latest_ms] = medians(&found).ok_or(Error::Unavailable)?;
-        Ok(ClusterTime { earliest_ms, latest_ms })
+        (found.len() >= 2).then_some(found).ok_or(Error::Unavailable)
     }
 
     /// This node's `own` reading and those of others, up to `count` in all, sorted. Once the lowest and the

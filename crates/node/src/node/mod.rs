@@ -10,6 +10,7 @@ pub mod load;
 pub mod members;
 pub mod opening;
 pub mod peers;
+mod present;
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -23,7 +24,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 pub use self::batches::Tagged;
-pub use self::calendar::TimeCount;
 pub use self::clock::ClusterTime;
 use self::peers::Peers;
 use crate::cache::{Cache, Flash};

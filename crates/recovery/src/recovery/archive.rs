@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use cairn_map::registry::{Position, Snapshot};
-use cairn_map::{DiskId, Epoch};
+use cairn_map::{DiskId, Epoch, Level};
 use futures::future::BoxFuture;
 
 use crate::jobs::Blocker;
@@ -62,17 +62,19 @@ pub trait Archive: Send + Sync + 'static {
 
 /// Call it before anything else is saved, as that hides when an earlier release last ran.
 pub async fn load_time_count(node: &Node, archive: &dyn Archive) {
-    let saved = archive.load_time().await;
-    node.resume_time_count(saved.or_else(|| node.count_for_upgrade(archive.last_written_ms())));
-    if saved.is_none() {
+    if let Some(saved) = archive.load_time().await {
+        node.resume_time_count(saved);
+    } else if node.peek_map().active_level() < Level::THIRD
+        && let Some(last_ran_ms) = archive.last_written_ms()
+    {
+        // That release kept no count, and has already acted on what its clocks showed then.
+        node.resume_time_count(TimeCount::at(last_ran_ms));
         save_time_count(node, archive).await;
     }
 }
 
 async fn save_time_count(node: &Node, archive: &dyn Archive) {
-    if let Some(count) = node.time_count()
-        && let Err(error) = archive.save_time(count).await
-    {
+    if let Err(error) = archive.save_time(node.time_count()).await {
         tracing::warn!("cannot save the time in `state_dir`: {error}");
     }
 }
@@ -80,12 +82,20 @@ async fn save_time_count(node: &Node, archive: &dyn Archive) {
 impl RestoreGuard {
     /// A leap of the clocks shows only against a count from before it.
     pub async fn keep_counting_time(&self) {
-        let period = self.node.config.lifecycle_day.0 / TIME_COUNTS_PER_DAY;
+        let (node, mut had_problem) = (&self.node, false);
+        let period = node.config.lifecycle_day.0 / TIME_COUNTS_PER_DAY;
         loop {
-            let is_read = Box::pin(self.node.trusted_time()).await.is_ok();
-            save_time_count(&self.node, &*self.archive).await;
-            let pause = if is_read { period } else { Duration::ZERO };
-            self.node.env.runtime.sleep(pause.max(LEAST_TIME_COUNT_PERIOD)).await;
+            let is_read = Box::pin(node.trusted_time()).await.is_ok();
+            save_time_count(node, &*self.archive).await;
+            let problem = node.time_problem();
+            if let Some(problem) = problem.as_ref().filter(|_| !had_problem) {
+                tracing::warn!(path = "time-in-doubt", "{problem}");
+            }
+            had_problem = problem.is_some();
+            let pause =
+                if is_read && node.time_count().is_current { period } else { Duration::ZERO };
+            let moved = node.until_time_count_moves();
+            node.env.runtime.within(pause.max(LEAST_TIME_COUNT_PERIOD), moved).await;
         }
     }
 

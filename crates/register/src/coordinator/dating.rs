@@ -10,7 +10,6 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::Level;
 use cairn_store::{Attributes, Key};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -18,7 +17,6 @@ use smallvec::SmallVec;
 
 use super::calls::Calls;
 use crate::deleted_dates::Dates;
-use crate::extension::{Lag, ObjectExtension};
 use crate::fresh_dates::{SECOND_MS, closed_ms, is_closed};
 use crate::message::{Op, Reply, Reservation};
 use crate::node::clock::MAX_LEAD_MS;
@@ -43,8 +41,8 @@ pub struct Dating {
 /// An object that has its date.
 pub struct Dated {
     pub attributes: Attributes,
-    /// When it was made: its date, unless the key's past has pushed that far ahead. It is not known for a day
-    /// after the clocks have gone back.
+    /// When it was made: its date, unless the key's past has pushed that far ahead. It is not known
+    /// while the clocks may have leapt ahead.
     pub made_ms: Option<u64>,
 }
 
@@ -82,7 +80,7 @@ impl Dating {
         let Choice { date_ms: modified_ms, made_ms, .. } = self.await_date(node).await?;
         let mark_s = NonZeroU64::new(self.bound_s).filter(|it| it.get() >= modified_ms / SECOND_MS);
         let attributes = Attributes { modified_ms, ambiguous_until_s: mark_s, ..object };
-        Ok(Dated { attributes: note_lag(node, attributes), made_ms })
+        Ok(Dated { attributes, made_ms })
     }
 
     /// Does the waiting that [`date`](Self::date) would, and says if there was any. The write
@@ -171,21 +169,10 @@ impl Dating {
             node.env.runtime.sleep(Duration::from_millis(wait_ms)).await;
         }
         let is_pushed = date_ms > now_ms.saturating_add(MAX_LEAD_MS);
-        let made_ms =
-            (!node.has_leapt_back(now_ms)).then_some(if is_pushed { now_ms } else { date_ms });
+        let made_ms = node
+            .retention_start_ms(now_ms - now_ms % 2)
+            .map(|it| if is_pushed { it } else { it.max(date_ms) });
         Ok(Choice { date_ms, made_ms, has_waited: wait_ms > 0 })
-    }
-}
-
-/// Clocks that have gone back may have been put right, so their date is shown. But they may return,
-/// so the object ages from the time that they have left.
-fn note_lag(node: &Node, attributes: Attributes) -> Attributes {
-    let date_ms = attributes.modified_ms;
-    match node.before_leap_back_ms(date_ms) {
-        Some(left_ms) if node.peek_map().active_level() >= Level::FOURTH => {
-            ObjectExtension::change(attributes, |it| it.lag = Lag::covering(left_ms - date_ms))
-        }
-        _ => attributes,
     }
 }
 

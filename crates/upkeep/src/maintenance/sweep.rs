@@ -13,7 +13,6 @@ use super::Maintenance;
 use super::kept::Count;
 use super::lost_rules::SeenRebuild;
 use crate::counters::Event;
-use crate::extension::aged_from_ms;
 use crate::jobs::Blocker;
 use crate::key::{self, Kind, Parsed};
 use crate::message::Refusal;
@@ -85,7 +84,7 @@ impl Maintenance {
                     Kind::Upload | Kind::Part if last_upload == parsed.upload() => {}
                     Kind::Upload => {
                         last_upload = parsed.upload();
-                        self.review_upload(&key, stat, last_upload, rebuild).await;
+                        self.review_upload(&key, last_upload, rebuild).await;
                     }
                     Kind::Part => {
                         last_upload = parsed.upload();
@@ -191,17 +190,10 @@ impl Maintenance {
     }
 
     /// Whatever fails here is tried again by the next sweep.
-    async fn review_upload(
-        &self,
-        key: &Key,
-        stat: Stat,
-        upload: Option<UploadId>,
-        rebuild: SeenRebuild,
-    ) {
+    async fn review_upload(&self, key: &Key, upload: Option<UploadId>, rebuild: SeenRebuild) {
         let Some(upload) = upload else { return };
         let Ok(now) = Box::pin(self.node.trusted_time()).await else { return };
-        let made_ms = stat.object.map_or(0, |it| aged_from_ms(&it.attributes));
-        let made_ms = made_ms.max(upload.created_ms());
+        let made_ms = upload.created_ms();
         let (day, age) = (now.day(), now.age_of(made_ms));
         let is_too_old =
             age > self.node.config.upload_lifetime && self.node.others_would_end_upload(age).await;

@@ -79,6 +79,9 @@ impl Host {
         devices: &[Arc<dyn Device>],
     ) -> Result<(), Unenrolled> {
         let map = self.follower().refresh().await?;
+        if map.partition_count() == 0 && map.rebuilt_at() == Epoch(0) {
+            self.node.let_time_count_begin();
+        }
         // First, as its disks then raise their stamps.
         self.recall_leavings().await?;
         let known = map.node(self.id()).ok_or(Refusal::NoSuchNode(self.id()))?;

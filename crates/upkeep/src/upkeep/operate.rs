@@ -65,6 +65,11 @@ pub enum Operation {
     ReviveBucket(KeptBucket),
     /// Has every disk erase those instead, even one that returns with more.
     PurgeBucket(BucketId),
+    /// Moves the count of the time, either way, to what the clocks show.
+    AcceptTime {
+        /// What the operator has seen them show, in milliseconds since 1970.
+        seen_ms: Option<u64>,
+    },
 }
 
 impl Host {
@@ -92,6 +97,7 @@ impl Host {
             Operation::StartMaintenance(nodes, limit) => self.start_maintenance(nodes, limit).await,
             Operation::ReviveBucket(kept) => self.revive_bucket(kept).await,
             Operation::PurgeBucket(bucket) => self.purge_bucket(bucket).await,
+            Operation::AcceptTime { seen_ms } => self.node.accept_time(seen_ms).await,
             Operation::Scrub => self.ask_every_node(|| Question::Scrub).await,
             Operation::ForgetFutureDates => {
                 let last_s = self.node.time_of_day_ms().await / 1000;
@@ -225,6 +231,7 @@ fn changes_for(operation: &Operation, map: &Map) -> Vec<Change> {
         | Operation::ForgetFutureDates
         | Operation::ReviveBucket(_)
         | Operation::PurgeBucket(_)
+        | Operation::AcceptTime { .. }
         | Operation::RebuildRegistry { .. } => Vec::new(),
     }
 }

@@ -194,6 +194,7 @@ impl Host {
         let mut problems: Vec<_> = self.shortfall.lock().iter().cloned().collect();
         problems.extend(self.guard.ratification_problem());
         problems.extend(self.mismatch_problem());
+        problems.extend(self.node.time_problem());
         let unsaved = self.guard.archive.failure();
         problems.extend(unsaved.iter().map(|why| format!("cannot write its `state_dir`: {why}")));
         let cautions = self.node.env.registry.warnings();

@@ -73,6 +73,7 @@ impl Frame {
             Request::LifecycleDay => "LifecycleDay".into(),
             Request::UploadLifetime => "UploadLifetime".into(),
             Request::TimeLimit => "TimeLimit".into(),
+            Request::TimeCount(_) => "TimeCount".into(),
             Request::Compact(through) => format!("Compact through {}", through.epoch),
             Request::Batch(batch) => {
                 let each =

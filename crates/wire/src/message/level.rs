@@ -32,6 +32,7 @@ impl Request {
             Self::Deltas(_) | Self::Vow(_) | Self::Clock | Self::Compact(_) => Level::FIRST,
             Self::MapPiece { .. } => Level::THIRD,
             Self::LifecycleDay | Self::UploadLifetime | Self::TimeLimit => Level::THIRD,
+            Self::TimeCount(_) => Level::FOURTH,
         }
     }
 }
@@ -142,6 +143,7 @@ impl Reply {
             Self::Upkeep(answer) => answer.level(),
             Self::TooFarBack | Self::MapPiece { .. } => Level::THIRD,
             Self::Lifetime(_) | Self::TimeLimit(_) => Level::THIRD,
+            Self::TimeCount(_) => Level::FOURTH,
             Self::Done
             | Self::DoneNearlyFull
             | Self::Room(..)

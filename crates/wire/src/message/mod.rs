@@ -27,7 +27,7 @@ pub use self::lease::Lease;
 pub use self::op::{Content, EntryFor, Folding, LeaseId, Op, Opener, Reservation, Scan, Source};
 pub use self::reply::{Contents, Page, Refusal, Reply, Response, Room, Unfinished, Verdicts};
 pub use self::report::{DiskReport, NodeReport, ProcessId, Release, Trust};
-pub use self::time::TimeLimit;
+pub use self::time::TimeCount;
 pub use self::upkeep::OperationError;
 pub use self::upkeep::{Absence, Answer, Held, Knowledge, Listing, Question, Roster, Stretch};
 pub use self::usage::{Assignment, UsageQuery, UsageSums};
@@ -110,6 +110,8 @@ pub enum Request {
     UploadLifetime,
     /// The latest time of day that the node would believe. Gives [`Reply::TimeLimit`].
     TimeLimit,
+    /// Take this count of the time, if any, which an operator has set. Gives [`Reply::TimeCount`].
+    TimeCount(Option<TimeCount>),
 }
 
 /// Which disk is asked, and under which map.
@@ -136,6 +138,7 @@ impl Request {
                 Lane::Bulk
             }
             Self::LifecycleDay | Self::UploadLifetime | Self::TimeLimit => Lane::Small,
+            Self::TimeCount(_) => Lane::Small,
         }
     }
 }

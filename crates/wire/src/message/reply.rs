@@ -8,7 +8,7 @@ use cairn_map::{Epoch, Landmark};
 use cairn_store::{Key, Stat, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Answer, BatchedAnswer, Lease, Skip, TimeLimit, Top, Window};
+use super::{Answer, BatchedAnswer, Lease, Skip, TimeCount, Top, Window};
 use crate::VersionId;
 use crate::deleted_dates::{Dates, DeletedDates};
 
@@ -60,7 +60,8 @@ pub enum Reply {
     },
     Lifetime(Duration),
     /// In milliseconds since 1970. A new node has none.
-    TimeLimit(Option<TimeLimit>),
+    TimeLimit(Option<u64>),
+    TimeCount(TimeCount),
 }
 
 impl Reply {

@@ -1,12 +1,144 @@
-//! What nodes tell each other of the time.
+//! A node's count of the time, as it keeps it and tells it to others.
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// What a node tells others of its count.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TimeLimit {
-    /// The latest time that it would believe.
-    pub limit_ms: u64,
-    /// Whether the count is old enough to end another node's wait.
-    pub is_proven: bool,
+use crate::extension::MAX_LEAD_MS;
+
+/// A steady clock gains or loses at most one part in so many. That is twice what NTP can correct.
+const DRIFT: u64 = 1000;
+/// A reading of the clocks may be this old, so a smaller difference is no drift.
+const NOISE_MS: u64 = 1000;
+
+/// The time as steady clocks have counted it, which no step of a wall clock moves. Times are in
+/// milliseconds since 1970, as of some moment.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TimeCount {
+    /// How often an operator has set it. A count with a higher number replaces this one.
+    pub acceptance: u64,
+    /// This time has come. It leaves out the time for which all nodes were off.
+    pub sure_ms: Option<u64>,
+    /// The same, with the time that the clocks showed to have passed in those outages.
+    pub dating_ms: u64,
+    /// Whether `dating_ms` has the last outage in it.
+    pub is_current: bool,
+}
+
+impl TimeCount {
+    /// One that begins at this time.
+    pub fn at(time_ms: u64) -> Self {
+        Self { acceptance: 0, sure_ms: Some(time_ms), dating_ms: time_ms, is_current: true }
+    }
+
+    /// What it shows so much later.
+    #[must_use]
+    pub fn after(self, elapsed: Duration) -> Self {
+        let later = |time_ms: u64| time_ms.saturating_add(elapsed.as_millis() as u64);
+        Self { sure_ms: self.sure_ms.map(later), dating_ms: later(self.dating_ms), ..self }
+    }
+
+    /// Whether a clock that shows this has kept time.
+    pub fn bears_out(self, shown_ms: u64) -> bool {
+        self.is_current && self.dating_ms.abs_diff(shown_ms) <= MAX_LEAD_MS
+    }
+
+    /// Whether a clock that shows this has gone back, or has stood still.
+    pub fn is_far_beyond(self, shown_ms: u64) -> bool {
+        shown_ms.saturating_add(MAX_LEAD_MS) < self.dating_ms
+    }
+
+    /// Takes in the time that `others` have counted while this node was off.
+    ///
+    /// One of them is enough, as far as the clocks go, which show `shown_ms`. Beyond that it takes two,
+    /// if there are two, so that one steady clock that races does not stop every node's writes.
+    pub fn learn(&mut self, others: &[Self], shown_ms: u64) {
+        let acceptance = others.iter().map(|it| it.acceptance).fold(self.acceptance, u64::max);
+        if acceptance > self.acceptance {
+            *self = Self { acceptance, ..Self::default() };
+        }
+        let peers = || others.iter().filter(|it| it.acceptance == acceptance);
+        let witnessed = |mut times_ms: Vec<u64>| {
+            times_ms.sort_unstable();
+            let highest_ms = times_ms.pop()?;
+            Some(highest_ms.min(shown_ms).max(times_ms.pop().unwrap_or(highest_ms)))
+        };
+        self.sure_ms = self.sure_ms.max(witnessed(peers().filter_map(|it| it.sure_ms).collect()));
+        let dating_ms = witnessed(peers().map(|it| it.dating_ms).collect());
+        self.dating_ms = self.dating_ms.max(dating_ms.max(self.sure_ms).unwrap_or(0));
+        self.is_current |= peers().any(|it| it.is_current);
+    }
+
+    /// Yields to clocks that show `shown_ms`, by as much as a steady clock may have drifted in the time
+    /// that has `elapsed`. The sure time only ever yields backwards.
+    pub fn allow_for_drift(&mut self, shown_ms: u64, elapsed: Duration) {
+        if self.bears_out(shown_ms) && self.dating_ms.abs_diff(shown_ms) > NOISE_MS {
+            let drift_ms = elapsed.as_millis() as u64 / DRIFT;
+            let (low_ms, high_ms) =
+                (self.dating_ms.saturating_sub(drift_ms), self.dating_ms.saturating_add(drift_ms));
+            self.dating_ms = shown_ms.clamp(low_ms, high_ms);
+            self.sure_ms = self.sure_ms.map(|it| it.min(self.dating_ms));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE: Duration = Duration::from_secs(60);
+    const NOW_MS: u64 = 1_800_000_000_000;
+    const HOUR_MS: u64 = 3_600_000;
+
+    /// The count after a year of readings, in each minute of which the clocks go on by so much.
+    fn after_a_year(minute_ms: u64) -> (TimeCount, u64) {
+        let (mut count, mut shown_ms) = (TimeCount::at(NOW_MS), NOW_MS);
+        for _ in 0..365 * 24 * 60 {
+            (count, shown_ms) = (count.after(MINUTE), shown_ms + minute_ms);
+            count.allow_for_drift(shown_ms, MINUTE);
+        }
+        (count, shown_ms)
+    }
+
+    #[test]
+    fn a_steady_clock_that_drifts_stops_no_write_and_brings_nothing_early() {
+        for minute_ms in [59_970, 60_030] {
+            let (count, shown_ms) = after_a_year(minute_ms);
+            assert!(count.bears_out(shown_ms));
+            assert!(count.sure_ms <= Some(NOW_MS + 365 * 24 * HOUR_MS));
+            assert!(count.sure_ms <= Some(shown_ms + NOISE_MS));
+        }
+    }
+
+    #[test]
+    fn clocks_that_run_too_fast_or_too_slowly_leave_the_count_behind() {
+        for minute_ms in [59_000, 61_000] {
+            let (count, shown_ms) = after_a_year(minute_ms);
+            assert!(!count.bears_out(shown_ms));
+            assert!(count.dating_ms.abs_diff(NOW_MS + 365 * 24 * HOUR_MS) < MAX_LEAD_MS);
+        }
+    }
+
+    #[test]
+    fn one_node_that_has_counted_is_enough_but_not_to_pass_the_clocks() {
+        let learnt = |others_ms: &[u64]| {
+            let mut count = TimeCount::at(NOW_MS - HOUR_MS);
+            count.learn(&Vec::from_iter(others_ms.iter().copied().map(TimeCount::at)), NOW_MS);
+            count
+        };
+        assert_eq!(learnt(&[0, NOW_MS, 0]), TimeCount::at(NOW_MS));
+        assert_eq!(learnt(&[0, NOW_MS + HOUR_MS, 0]), TimeCount::at(NOW_MS));
+        assert_eq!(learnt(&[NOW_MS + HOUR_MS; 2]), TimeCount::at(NOW_MS + HOUR_MS));
+    }
+
+    #[test]
+    fn the_last_acceptance_wins_whichever_way_it_went() {
+        let accepted = TimeCount { acceptance: 1, ..TimeCount::at(NOW_MS) };
+        for other in [NOW_MS - HOUR_MS, NOW_MS + HOUR_MS].map(TimeCount::at) {
+            for (mut own, heard) in [(other, [accepted, other]), (accepted, [other; 2])] {
+                own.learn(&heard, NOW_MS + HOUR_MS);
+                assert_eq!(own, accepted);
+            }
+        }
+    }
 }

@@ -268,6 +268,9 @@ pub enum OperationError {
          ask a node that reaches more of the others"
     )]
     UnknownTime,
+    /// The clocks no longer show what an operator has accepted. No node tells another this.
+    #[error("the clocks have moved on since they were shown, so nothing was done; run it again")]
+    TimeHasChanged,
 }
 
 impl OperationError {

@@ -23,9 +23,6 @@ use crate::{
     Protection, Retention, VersionId, key,
 };
 
-const NO_START: &str = "the clocks have gone back, so until they return, or for a day, a write that needs a \
-     default retention is refused; if they are right, send a retention with it";
-
 impl Coordinator {
     /// Fails unless the bucket's versions can be locked. Once they can, that never changes.
     pub async fn require_bucket_lock(self: &Arc<Self>, bucket: &Bucket) -> Result<(), Error> {
@@ -54,7 +51,7 @@ impl Coordinator {
         let mut lock = ObjectLock::from(&attributes);
         if lock.retention.is_none() {
             // It must end neither early nor years late, as nobody may be able to shorten it.
-            let made_ms = made_ms.ok_or_else(|| self.node.refuse_date(NO_START))?;
+            let made_ms = made_ms.ok_or(Error::WrongClocks)?;
             lock.retention = Some(Retention::by_default(default, made_ms));
         }
         Ok(ObjectExtension::change(attributes, |it| it.lock = lock))

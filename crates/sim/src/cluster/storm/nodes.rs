@@ -114,5 +114,8 @@ impl Storm {
             1 => self.world.set_wall_error_ms(machine.id, jump.as_millis() as i64),
             _ => self.world.set_wall_error_ms(machine.id, -(jump.as_millis() as i64)),
         }
+        if dice::chance(0.25) {
+            self.operate(cairn_cluster::Operation::AcceptTime { seen_ms: None }).await;
+        }
     }
 }

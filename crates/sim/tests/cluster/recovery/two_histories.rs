@@ -328,6 +328,7 @@ fn a_history_that_was_rebuilt_under_slow_clocks_keeps_its_put_against_one_that_h
         FOUNDERS.into_iter().for_each(|node| set_clock(&stage, node, -3_600_000));
         stage.order(REBUILD).await?;
         stage.until_whole().await?;
+        stage.order(Operation::AcceptTime { seen_ms: None }).await?;
         let later = put_at_once(&stage).await?;
         stage.let_reports_pass().await;
 
@@ -384,6 +385,7 @@ async fn outlive_with_slow_clocks(stage: Stage, has_leapt: bool, word: Word) -> 
         life.runtime.set_wall_error_ms(-3_600_000);
     }
     go_on_without_a(&stage, word).await?;
+    stage.order(Operation::AcceptTime { seen_ms: None }).await?;
     let later = put_at_once(&stage).await?;
     if word != Word::Rebuild {
         return expect_to_outlast_the_return(&stage, A, later).await;

@@ -18,7 +18,6 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::passes::Passes;
 use super::Maintenance;
 use crate::message::Refusal;
-use crate::node::calendar::LEAP_WARNING;
 
 /// How often a disk looks whether a pass is due, if it has none under way.
 const LOOKS_PER_DAY: u32 = 100;
@@ -76,8 +75,8 @@ impl Maintenance {
             } else {
                 job.fail("most nodes must first confirm the rules");
             }
-            if now.is_held_back() {
-                job.fail(LEAP_WARNING);
+            if let Some(problem) = node.time_problem() {
+                job.fail(problem);
             } else if now.day().0 != day {
                 job.fail(
                     "`cluster.lifecycle_day` is ignored, as other nodes do not confirm it; give all \

@@ -10,7 +10,6 @@ use cairn_store::Key;
 use super::Filters;
 use super::cursor::Cursor;
 use crate::coordinator::{Due, OldVersions, Proposal};
-use crate::extension::aged_from_ms;
 use crate::key::{self, Kind};
 use crate::maintenance::Maintenance;
 use crate::message::Refusal;
@@ -204,7 +203,7 @@ impl<'a> Search<'a> {
     /// Comes after the name's other versions.
     async fn judge_current(&mut self, mut name: Name) {
         let (current, day) = (name.current, self.now.day());
-        let made_ms = aged_from_ms(&current.attributes);
+        let made_ms = current.attributes.modified_ms;
         let due_ms = |it: &LifecycleRule| match current.is_marker() {
             true => it.lone_marker_due_ms(made_ms, day),
             false => it.object_due_ms(made_ms, day),

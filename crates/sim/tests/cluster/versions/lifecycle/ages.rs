@@ -45,7 +45,7 @@ fn one_wrong_clock_makes_nothing_expire_early() {
 
 #[test]
 fn nothing_expires_early_if_all_clocks_leap_ahead_for_less_than_a_day() {
-    expiry_needs(Rule::ExpiryWaitsOutLeaps, async |stage| {
+    expiry_needs(Rule::ExpiryByTheCount, async |stage| {
         stage.set_rules([current_after(5)]).await;
         let before = stage.current().await;
         for error_ms in [EIGHT_DAYS_MS, 0, EIGHT_DAYS_MS, 0] {

@@ -3,8 +3,10 @@
 mod ages;
 mod delays;
 mod leaps;
+mod leaps_back;
 mod locks;
 mod lost_rules;
+mod outages;
 mod races;
 mod split_clocks;
 mod withdrawals;

@@ -5,8 +5,8 @@ use cairn_sim::cluster::Crash;
 use cairn_sim::cluster::machinery::SimRuntime;
 
 use super::leaps::{
-    LONG_DAY, YEAR_MS, during_the_upgrade, is_dated_rightly, is_locked_for_a_day, set_all_clocks,
-    with_long_days,
+    LONG_DAY, YEAR_MS, accept_time, during_the_upgrade, is_dated_rightly, is_locked_for_a_day,
+    set_all_clocks, with_long_days,
 };
 use super::*;
 
@@ -60,7 +60,7 @@ fn one_of_two_clocks_that_leaps_does_not_change_a_default_retention() {
             if node == A {
                 // This comes first, as a delete by id would wait for the put that is refused.
                 demand(refused_hours(&stage, earlier).await, Ok(24))?;
-                demand(listed_hours(&stage).await, Err(Error::Unavailable))?;
+                demand(listed_hours(&stage).await, Err(Error::WrongClocks))?;
                 stage.set_wall_error_ms(A, 0);
                 demand(listed_hours(&stage).await, Ok(24))
             } else {
@@ -78,11 +78,11 @@ fn a_clock_that_is_put_right_is_not_overruled_by_the_only_other() {
         let scene = async move |stage: Stage| {
             stage.client(A).lock_bucket(Some(1)).await.expect("all is well");
             set_all_clocks(&stage, error_ms);
-            sleep(LONG_DAY * 3 / 2).await;
+            accept_time(&stage).await;
             let _cut = leave_two_clocks(&stage).await;
             stage.set_wall_error_ms(A, 0);
             sleep(ms(2000)).await;
-            demand(listed_hours(&stage).await, Err(Error::Unavailable))
+            demand(listed_hours(&stage).await, Err(Error::WrongClocks))
         };
         holds_with(with_long_days, enabled(scene));
     }
@@ -97,7 +97,7 @@ fn known_issue_during_the_upgrade_one_of_two_clocks_that_leaps_ahead_stops_puts(
         stage.set_wall_error_ms(B, YEAR_MS);
         sleep(ms(2000)).await;
         match listed_hours(&stage).await {
-            Err(Error::Unavailable) => Err(Violation("a put is refused".into())),
+            Err(Error::WrongClocks) => Err(Violation("a put is refused".into())),
             hours => demand(hours, Ok(24)),
         }
     };
@@ -115,7 +115,7 @@ fn known_issue_a_put_that_is_refused_for_split_clocks_stops_a_delete_by_id() {
         stage.set_wall_error_ms(A, YEAR_MS);
         sleep(ms(2000)).await;
         demand(refused_hours(&stage, earlier).await, Ok(24))?;
-        demand(listed_hours(&stage).await, Err(Error::Unavailable))?;
+        demand(listed_hours(&stage).await, Err(Error::WrongClocks))?;
         match refused_hours(&stage, earlier).await {
             Err(Error::Unavailable) => Err(Violation("a delete by id gets no answer".into())),
             hours => demand(hours, Ok(24)),
@@ -125,19 +125,15 @@ fn known_issue_a_put_that_is_refused_for_split_clocks_stops_a_delete_by_id() {
 }
 
 #[test]
-#[should_panic(expected = "all say: a version is locked for a year too long")]
-fn known_issue_clocks_that_leap_ahead_for_a_moment_prolong_a_default_retention() {
+fn clocks_that_leap_ahead_for_a_moment_prolong_no_default_retention() {
     let scene = async |stage: Stage| {
         stage.client(A).lock_bucket(Some(1)).await.expect("all is well");
         sleep(ms(2000)).await;
         set_all_clocks(&stage, YEAR_MS);
         let hours = listed_hours(&stage).await;
         set_all_clocks(&stage, 0);
-        match hours {
-            Ok(8784) => Err(Violation("a version is locked for a year too long".into())),
-            Err(Error::Unavailable) => Ok(()),
-            hours => demand(hours, Ok(24)),
-        }
+        demand(hours, Err(Error::WrongClocks))?;
+        demand(listed_hours(&stage).await, Ok(24))
     };
     holds_with(with_long_days, enabled(scene));
 }
@@ -150,7 +146,7 @@ fn two_of_five_clocks_that_are_ahead_give_no_default_retention() {
         [A, B].into_iter().for_each(|it| stage.set_wall_error_ms(it, YEAR_MS));
         sleep(ms(2000)).await;
         let _unheard = stage.hold(A, [C], "Reserve");
-        demand(listed_hours(&stage).await, Err(Error::Unavailable))?;
+        demand(listed_hours(&stage).await, Ok(24))?;
         set_all_clocks(&stage, 0);
         demand(locked_hours(&stage).await, Ok(24))
     };
@@ -192,17 +188,17 @@ fn holds_among_many(
 
 #[test]
 fn two_of_five_clocks_that_are_ahead_give_no_default_retention_while_a_right_one_is_away() {
-    holds_among_many(0, true, (&[A, B], YEAR_MS), Err(Error::Unavailable));
+    holds_among_many(0, true, (&[A, B], YEAR_MS), Err(Error::WrongClocks));
 }
 
 #[test]
 fn three_of_seven_clocks_that_are_ahead_give_no_default_retention() {
-    holds_among_many(2, false, (&[A, B, WRITER], YEAR_MS), Err(Error::Unavailable));
+    holds_among_many(2, false, (&[A, B, WRITER], YEAR_MS), Ok(24));
 }
 
 #[test]
 fn three_of_seven_clocks_that_are_ahead_give_no_default_retention_while_a_right_one_is_away() {
-    holds_among_many(2, true, (&[A, B, WRITER], YEAR_MS), Err(Error::Unavailable));
+    holds_among_many(2, true, (&[A, B, WRITER], YEAR_MS), Err(Error::WrongClocks));
 }
 
 #[test]
@@ -250,21 +246,26 @@ fn known_issue_a_delete_by_id_fails_in_a_move_within_a_node_while_a_member_is_cu
 }
 
 #[test]
-fn a_node_that_starts_into_a_split_gives_no_date_until_a_third_clock_is_heard() {
+fn a_node_that_starts_into_a_split_gives_no_date_until_it_hears_a_count_or_a_third_clock() {
     for days in [Some(1), None] {
         let scene = async move |stage: Stage| {
             let client = stage.client(A);
             client.lock_bucket(days).await.expect("all is well");
             let cut = leave_two_clocks(&stage).await;
+            let uncounted = stage.hold(A, [B, WRITER, READER], "TimeCount");
             stage.set_wall_error_ms(B, YEAR_MS);
             stage.restart(A);
             sleep(LONG_DAY / 2).await;
             let errors =
                 [client.put(KEY, 200).await.err(), client.create_upload(KEY, 40).await.err()];
-            demand(errors, [Some(Error::Unavailable); 2])?;
-            drop(cut);
+            demand(errors, [Some(Error::WrongClocks); 2])?;
+            if days.is_some() {
+                drop(cut)
+            } else {
+                drop(uncounted)
+            }
             sleep(ms(2000)).await;
-            client.put(KEY, 200).await.expect("all are in reach");
+            client.put(KEY, 200).await.expect("the tie is broken");
             are_all_dates_right(&stage).await
         };
         holds_with(with_long_days, enabled(scene));
@@ -294,12 +295,12 @@ async fn are_all_dates_right(stage: &Stage) -> Played {
 fn a_date_in_the_future_does_not_prolong_the_retention_of_later_versions() {
     let scene = async |stage: Stage| {
         set_all_clocks(&stage, YEAR_MS);
-        sleep(LONG_DAY * 3 / 2).await;
+        accept_time(&stage).await;
         stage.add().await;
         stage.client(WRITER).lock_bucket(Some(1)).await.expect("all is well");
         set_all_clocks(&stage, 0);
-        demand(stage.client(WRITER).put(KEY, 200).await, Err(Error::Unavailable))?;
-        sleep(LONG_DAY * 3 / 2).await;
+        demand(stage.client(WRITER).put(KEY, 200).await, Err(Error::WrongClocks))?;
+        accept_time(&stage).await;
         is_locked_for_a_day(&stage).await
     };
     holds_with(with_long_days, enabled(scene));

@@ -1,0 +1,194 @@
+//! All nodes are off for a while, so the count of the time stands still.
+
+use cairn_map::registry::State;
+use cairn_sim::cluster::Crash;
+use cairn_sim::cluster::machinery::SimRuntime;
+
+use super::leaps::{
+    LONG_DAY, YEAR_MS, accept_time, add_retained, at_level_3, during_the_upgrade, is_kept,
+    is_still_locked, set_all_clocks, warnings, with_long_days,
+};
+use super::leaps_back::is_refused_a_date;
+use super::*;
+use crate::recovery::forgotten_floors::{folders, go_back};
+
+const HOUR_MS: i64 = 3_600_000;
+const WEEK_MS: i64 = 7 * 24 * HOUR_MS;
+
+async fn cut_the_power(stage: &Stage) {
+    sleep(ms(2000)).await;
+    stage.machines().iter().for_each(|it| it.crash(Crash::Power));
+}
+
+/// The simulator's time does not pass meanwhile, so the clocks that count the outage are set ahead.
+fn start_with(stage: &Stage, nodes: &[NodeId], ahead_ms: i64) {
+    for &node in nodes {
+        stage.machine(node).start();
+        stage.set_wall_error_ms(node, ahead_ms);
+    }
+}
+
+async fn be_off_for(stage: &Stage, off_ms: i64) -> Played {
+    cut_the_power(stage).await;
+    start_with(stage, &[A, B, C, WRITER, READER], off_ms);
+    stage.until_whole().await
+}
+
+/// A put through `node` is dated `off_ms` ahead, and retained for a day from then.
+async fn is_timely(stage: &Stage, node: NodeId, off_ms: i64) -> Played {
+    let client = stage.client(node);
+    demand(client.put("new", 200).await.err(), None)?;
+    let version = client.list_versions("new", 1).await.expect("all is well")["new"][0];
+    let now_ms = SimRuntime::right_ms().saturating_add_signed(off_ms);
+    let until_ms = version.lock().retention.map_or(0, |it| it.until_ms - 24 * HOUR_MS as u64);
+    demand(
+        [version.attributes.modified_ms, until_ms].map(|it| it.abs_diff(now_ms) / 60_000),
+        [0; 2],
+    )
+}
+
+/// Puts go on, every node warns, and a lock that has run out ends once an operator says so.
+async fn only_deletes_are_late(stage: &Stage, locked: VersionId, off_ms: i64) -> Played {
+    stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+    for node in [A, WRITER] {
+        is_timely(stage, node, off_ms).await?;
+    }
+    sleep(LONG_DAY * 2).await;
+    is_still_locked(stage, KEY, locked).await?;
+    demand(warnings(stage), 5)?;
+    accept_time(stage).await;
+    demand(stage.client(WRITER).delete_version(KEY, locked).await, Ok(()))?;
+    sleep(ms(2000)).await;
+    demand(warnings(stage), 0)
+}
+
+#[test]
+fn an_outage_of_hours_or_a_week_stops_no_put() {
+    for layout in [with_long_days, at_level_3, during_the_upgrade] {
+        let scene = async |stage: Stage| {
+            let (kept, _) = add_retained(&stage).await;
+            be_off_for(&stage, 5 * HOUR_MS).await?;
+            stage.add().await;
+            be_off_for(&stage, WEEK_MS).await?;
+            only_deletes_are_late(&stage, kept.id, WEEK_MS).await
+        };
+        holds_with(layout, enabled(scene));
+    }
+}
+
+#[test]
+fn an_outage_that_costs_the_registry_stops_no_put() {
+    let scene = async |stage: Stage| {
+        let (kept, _) = add_retained(&stage).await;
+        sleep(ms(2000)).await;
+        go_back(&stage, State::default(), &folders(&stage).await);
+        start_with(&stage, &[A, B, C, WRITER, READER], WEEK_MS);
+        sleep(ms(2000)).await;
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        only_deletes_are_late(&stage, kept.id, WEEK_MS).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+/// The two are members of the key, and may be the first to start.
+#[test]
+fn two_clocks_that_stood_still_in_an_outage_date_nothing() {
+    for head_start in [Duration::ZERO, ms(3000)] {
+        let scene = async move |stage: Stage| {
+            stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+            cut_the_power(&stage).await;
+            start_with(&stage, &[A, B], 0);
+            sleep(head_start).await;
+            start_with(&stage, &[C, WRITER, READER], WEEK_MS);
+            stage.until_whole().await?;
+            for node in [A, WRITER] {
+                let _unheard = stage.hold(node, [C], "Reserve");
+                is_timely(&stage, node, WEEK_MS).await?;
+            }
+            set_all_clocks(&stage, WEEK_MS);
+            accept_time(&stage).await;
+            let id = stage.client(WRITER).known_ids("new").pop().expect("it was told");
+            is_still_locked(&stage, "new", id).await
+        };
+        holds_with(with_long_days, enabled(scene));
+    }
+}
+
+#[test]
+#[should_panic(
+    expected = "all say: the cluster went back on its word: a locked version is destroyed"
+)]
+fn known_issue_accepting_the_time_ages_what_was_written_while_all_clocks_had_stood_still() {
+    let scene = async |stage: Stage| {
+        stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+        be_off_for(&stage, 0).await?;
+        let kept = stage.add().await;
+        set_all_clocks(&stage, WEEK_MS);
+        is_still_locked(&stage, KEY, kept.id).await.expect("nobody has accepted that");
+        accept_time(&stage).await;
+        is_still_locked(&stage, KEY, kept.id).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+/// A year without power looks the same, and needs only the operator's word.
+#[test]
+fn a_start_with_clocks_a_year_ahead_gives_no_default_retention() {
+    let scene = async |stage: Stage| {
+        be_off_for(&stage, YEAR_MS).await?;
+        stage.add().await;
+        stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+        demand(stage.client(WRITER).put("new", 200).await, Err(Error::WrongClocks))?;
+        accept_time(&stage).await;
+        is_timely(&stage, WRITER, YEAR_MS).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+#[test]
+fn a_node_that_restarts_alone_does_not_take_a_leap_for_an_outage() {
+    let scene = async |stage: Stage| {
+        stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+        stage.restart(WRITER);
+        set_all_clocks(&stage, WEEK_MS);
+        sleep(ms(3000)).await;
+        demand(stage.client(WRITER).put("new", 200).await, Err(Error::WrongClocks))?;
+        set_all_clocks(&stage, 0);
+        is_timely(&stage, WRITER, 0).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+#[test]
+fn clocks_that_go_back_into_an_outage_date_nothing() {
+    let scene = async |stage: Stage| {
+        be_off_for(&stage, WEEK_MS).await?;
+        be_off_for(&stage, WEEK_MS / 2).await?;
+        is_refused_a_date(&stage, WRITER).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+/// All nodes are off for a year, and most clocks come back far behind.
+#[test]
+fn a_time_that_was_saved_before_an_outage_dates_no_put_and_does_not_age_the_trash() {
+    for right in [&[WRITER][..], &[A, B]] {
+        let scene = async move |stage: Stage| {
+            let kept = stage.add().await;
+            stage.client(WRITER).delete_version(KEY, VersionId::Null).await.expect("all is well");
+            stage.set_rules([trash_bin(100, 0)]).await;
+            cut_the_power(&stage).await;
+            start_with(&stage, &[A, B, C, WRITER, READER], -2 * YEAR_MS);
+            right.iter().for_each(|&it| stage.set_wall_error_ms(it, YEAR_MS));
+            sleep(LONG_DAY / 2).await;
+            is_refused_a_date(&stage, WRITER).await?;
+            set_all_clocks(&stage, YEAR_MS);
+            stage.hide().await;
+            accept_time(&stage).await;
+            sleep(LONG_DAY * 4).await;
+            is_kept("an old version", stage.listed().await.expect("all is well").contains(&kept.id))
+        };
+        holds_with(with_long_days, enabled(scene));
+    }
+}
