@@ -70,6 +70,7 @@ pub struct Config {
     /// How often a disk is searched for abandoned uploads and the keys of deleted buckets.
     pub sweep_every: Duration,
     /// The age at which a multipart upload counts as abandoned, unless a lifecycle rule gives one.
+    /// By default it is [`Duration::MAX`], so that only such a rule ends an upload.
     pub upload_lifetime: Duration,
     /// How long the days of lifecycle rules are.
     ///
@@ -109,7 +110,7 @@ impl Default for Config {
             latency_limits: LatencyLimits::default(),
             lease: Duration::from_secs(60),
             sweep_every: Duration::from_secs(600),
-            upload_lifetime: Duration::from_secs(7 * 24 * 3600),
+            upload_lifetime: Duration::MAX,
             lifecycle_day: Day::REAL,
             decode_tags: |_, _| None,
             max_level: Level::LATEST,

@@ -367,6 +367,9 @@ pub struct Status {
     /// Those whose objects wait for `revive-bucket` or `purge-bucket`.
     #[serde(default)]
     pub removed_buckets: Vec<super::removed_buckets::RemovedBucket>,
+    /// The unfinished uploads that began over a week ago, by the disks' last sweeps, for one copy.
+    #[serde(default)]
+    pub old_uploads: cairn_cluster::OldUploads,
     /// By name.
     pub nodes: Vec<NodeStatus>,
     /// The host names that `add-host` has listed.
@@ -477,6 +480,9 @@ pub struct DiskStatus {
     /// Its part in [`Status::removed_buckets`].
     #[serde(skip)]
     pub(super) kept: Vec<cairn_cluster::KeptBucket>,
+    /// Its part in [`Status::old_uploads`].
+    #[serde(skip)]
+    pub(super) old_uploads: cairn_cluster::OldUploads,
     /// Its part in [`Status::disputed`].
     #[serde(skip)]
     pub(super) disputes: Vec<(cairn_map::PartitionId, u64)>,

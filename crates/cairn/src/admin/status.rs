@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
+use cairn_cluster::OldUploads;
 use cairn_cluster::{Diagnosis, ObjectInfo, Release, VersionId, can_forget, key};
 use cairn_map::{Disk, Level, Map, PartitionId, Presence, Public};
 use cairn_store::Stat;
@@ -48,6 +49,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
             .collect(),
         disputed,
         removed_buckets,
+        old_uploads: old_uploads(&nodes),
         room: service::room(&nodes),
         to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
@@ -71,6 +73,14 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         unlisted_buckets: buckets_that_are(&[Public::Unlisted]),
         keys: super::access::key_statuses(&map),
     })
+}
+
+fn old_uploads(nodes: &[NodeStatus]) -> OldUploads {
+    let one_copy = |figure: fn(OldUploads) -> u64| {
+        let disks = nodes.iter().flat_map(|node| &node.disks);
+        disks.map(|disk| figure(disk.old_uploads)).sum::<u64>().div_ceil(cairn_map::REPLICAS as u64)
+    };
+    OldUploads { uploads: one_copy(|it| it.uploads), bytes: one_copy(|it| it.bytes) }
 }
 
 /// Asks every node what its background jobs are doing.
@@ -131,6 +141,7 @@ async fn node_status(
         used_bytes: None,
         capacity_bytes: None,
         scrubbed_percent: None,
+        old_uploads: OldUploads::default(),
         disputes: Vec::new(),
         kept: Vec::new(),
     }));
@@ -158,6 +169,7 @@ fn shortest_first(name: &str) -> (usize, String) {
 
 fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
     let scrubbed_percent = seen.as_ref().and_then(|seen| seen.scrubbed_percent);
+    let old_uploads = seen.as_ref().map(|seen| seen.old_uploads).unwrap_or_default();
     let disputes = seen.iter().flat_map(|seen| seen.disputes.clone()).collect();
     let kept = seen.iter().flat_map(|seen| seen.kept.clone()).collect();
     let (fill_bytes, mut problem) =
@@ -186,6 +198,7 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
         used_bytes,
         capacity_bytes,
         scrubbed_percent,
+        old_uploads,
         disputes,
         kept,
     }

@@ -88,7 +88,7 @@ fn settings(config: &Config) -> Vec<(String, Option<Value>)> {
         ("cluster.seal_every", time(upkeep.seal_every)),
         ("cluster.scrub_every", time(upkeep.scrub_every)),
         ("cluster.scrub_rate", cluster.scrub_rate.and_then(|it| size(it.0))),
-        ("cluster.upload_lifetime", time(data_path.upload_lifetime)),
+        ("cluster.upload_lifetime", cluster.upload_lifetime.and_then(time)),
         ("cluster.lifecycle_day", time(data_path.lifecycle_day.0)),
         ("cluster.memory_snapshots", plain(cluster.memory_snapshots)),
         ("cluster.lone_reads", plain(data_path.lone_reads)),

@@ -63,6 +63,8 @@ pub struct LocalDisk {
     /// What it keeps of removed buckets.
     #[serde(default)]
     pub kept: Vec<cairn_cluster::KeptBucket>,
+    #[serde(default)]
+    pub old_uploads: cairn_cluster::OldUploads,
     /// What to do about it, if it may be readable and yet hands nothing over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withheld: Option<String>,
@@ -247,7 +249,9 @@ impl Daemon {
             };
             let disputes =
                 if let DiskState::Serving(id) = *state { host.disputes_on(id) } else { None };
+            let replica = if let DiskState::Serving(id) = *state { host.replica(id) } else { None };
             LocalDisk {
+                old_uploads: replica.map(|it| *it.old_uploads.lock()).unwrap_or_default(),
                 withheld: self.devices.denied.lock().contains(&path).then(|| IS_DENIED.into()),
                 path,
                 disputes: disputes.into_iter().flatten().collect(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytesize::ByteSize;
+use cairn_cluster::OldUploads;
 use cairn_cluster::{JobState, JobStatus};
 
 use crate::admin::api::{
@@ -65,7 +66,16 @@ fn release(node: &NodeStatus) -> String {
 }
 
 pub fn status(status: &Status) -> String {
-    format!("{}\n\n{}", headline(status), disks(status))
+    let OldUploads { uploads, bytes } = status.old_uploads;
+    let old = (uploads > 0).then(|| {
+        format!(
+            "\nUnfinished uploads that are over {} days old: {uploads}, with {} in parts. Abort them, \
+             or give their buckets a lifecycle rule with AbortIncompleteMultipartUpload.",
+            OldUploads::DAYS,
+            ByteSize(bytes)
+        )
+    });
+    format!("{}{}\n\n{}", headline(status), old.unwrap_or_default(), disks(status))
 }
 
 pub fn nodes(status: &Status) -> String {

@@ -65,8 +65,7 @@ impl Cluster {
     /// The same, with further `options`.
     pub fn dev_from_with(archive: &Path, options: &[&str]) -> Self {
         let mut cluster = Self::unpacked(archive);
-        // Its open uploads must not count as abandoned, however old the archive gets.
-        cluster.start_dev(&[&["--set", "cluster.upload_lifetime=20years"], options].concat());
+        cluster.start_dev(options);
         cluster.wait_until_whole();
         cluster
     }

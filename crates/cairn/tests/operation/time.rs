@@ -61,3 +61,28 @@ fn an_operator_moves_the_time_either_way_and_so_does_a_start_of_dev() {
     (0..3).for_each(|node| cluster.s3(node, "photos").put("taken", b"bytes").unwrap());
     assert_eq!(cluster.s3(0, "photos").get("refused").unwrap(), None);
 }
+
+#[test]
+fn an_upload_outlasts_a_year_and_status_shows_what_it_holds() {
+    let mut cluster = Cluster::dev(&["--disks", "1"]);
+    let s3 = cluster.s3(0, "photos");
+    s3.create_bucket().unwrap();
+    let id = s3.create_upload("video").unwrap();
+    s3.put_only_part("video", &id, &[7; 3000]).unwrap();
+    assert!(!cluster.admin(&["status"]).unwrap().contains("Unfinished uploads"));
+    (0..3).for_each(|node| cluster.end(node, Signal::TERM));
+    // A sweep comes with each start, and the second goes by a count that is a year on.
+    for _ in 0..2 {
+        let ahead = start_ahead(&cluster, "+365d");
+        cluster.wait_until_whole();
+        cluster.wait_for_status("the upload is counted", |it| it.old_uploads.bytes == 3000);
+        let status = cluster.admin(&["status"]).unwrap();
+        assert!(status.contains("over 7 days old: 1, with 2.9 KiB"), "{status}");
+        cluster.admin(&["accept-time", "--yes"]).unwrap();
+        assert!(ahead.into_iter().all(|mut it| it.terminate().success()));
+    }
+    (0..3).for_each(|node| cluster.spawn(node, &[]));
+    cluster.wait_until_whole();
+    cluster.admin(&["accept-time", "--yes"]).unwrap();
+    s3.complete("video", &id, &[7; 3000]).unwrap();
+}

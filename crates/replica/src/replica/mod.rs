@@ -12,9 +12,10 @@ pub mod kept;
 mod leases;
 pub mod locks;
 pub mod loss;
+pub mod old_uploads;
 pub mod read;
 pub mod recall;
-pub mod reservations;
+mod reservations;
 pub mod room;
 pub mod salvage;
 pub mod scan;
@@ -32,6 +33,7 @@ use cairn_store::{Handle, Key, Pending, Sight, Stat};
 pub use self::kept::{Kept, KeptBucket};
 use self::leases::Leases;
 pub use self::loss::{Unreadable, Voiding};
+pub use self::old_uploads::OldUploads;
 use crate::counters::Event;
 use crate::entry::counts;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
@@ -75,6 +77,8 @@ pub struct Replica {
     pub damage: damage::Damage,
     pub kept: Kept,
     gaps: gaps::Gaps,
+    /// As the last sweep found them.
+    pub old_uploads: parking_lot::Mutex<OldUploads>,
     /// Told when the node stops serving it.
     pub detached: tokio::sync::Notify,
 }
@@ -87,6 +91,7 @@ impl Replica {
             gate: Gate::new(guard.clone(), disk, store.clone(), catalog.clone()),
             catalog,
             floors: FloorNotes::new(node.clone(), store.clone()),
+            old_uploads: Default::default(),
             store,
             node: node.clone(),
             date_notes: dates::DateNotes::default(),

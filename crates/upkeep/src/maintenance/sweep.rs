@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 use std::pin::pin;
+use std::time::Duration;
 
 use cairn_map::{BucketId, Day, Map};
 use cairn_store::{Key, Reader, Stat, Version};
@@ -16,6 +17,7 @@ use crate::counters::Event;
 use crate::jobs::Blocker;
 use crate::key::{self, Kind, Parsed};
 use crate::message::Refusal;
+use crate::replica::OldUploads;
 use crate::{Error, Node, Sender, UploadId, pieces};
 
 const PAGE_ENTRIES: usize = 256;
@@ -47,7 +49,7 @@ impl Maintenance {
     async fn sweep(&self, rebuild: SeenRebuild) -> Result<(), Refusal> {
         let mut next = Some(key::bucket_start(BucketId(1)));
         let (mut kept, mut last_read) = (Count::default(), None);
-        let mut limit = 1;
+        let (mut limit, mut old_uploads) = (1, OldUploads::default());
         while let Some(start) = next {
             let page = self.replica.store.scan(start, None, limit).await?;
             (next, limit) = (page.next, (limit * 4).min(PAGE_ENTRIES));
@@ -63,6 +65,7 @@ impl Maintenance {
                     garbage.push((key, stat.version));
                     continue;
                 }
+                old_uploads.count(&self.node, &parsed, &stat);
                 match parsed.kind {
                     Kind::Object | Kind::Version => {
                         next = next.map(|next| next.max(key::beyond(&key[..key::HEAD_BYTES])));
@@ -95,6 +98,7 @@ impl Maintenance {
             self.drop_garbage(&map, garbage).await?;
             self.settle_abandoned(claims).await?;
         }
+        *self.replica.old_uploads.lock() = old_uploads;
         self.publish(kept).await
     }
 
@@ -192,8 +196,13 @@ impl Maintenance {
     /// Whatever fails here is tried again by the next sweep.
     async fn review_upload(&self, key: &Key, upload: Option<UploadId>, rebuild: SeenRebuild) {
         let Some(upload) = upload else { return };
-        let Ok(now) = Box::pin(self.node.trusted_time()).await else { return };
         let made_ms = upload.created_ms();
+        if self.node.config.upload_lifetime == Duration::MAX
+            && lifecycle_end_ms(&self.node, key, made_ms, Day::REAL).is_none()
+        {
+            return;
+        }
+        let Ok(now) = Box::pin(self.node.trusted_time()).await else { return };
         let (day, age) = (now.day(), now.age_of(made_ms));
         let is_too_old =
             age > self.node.config.upload_lifetime && self.node.others_would_end_upload(age).await;
