@@ -84,6 +84,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [An export saves only bytes, and the runbook then erases the disk](an-export-saves-only-bytes.md) | fixed |
 | [Garbage collection writes a wrong read as the chunk, and resets the good bytes](garbage-collection-keeps-a-wrong-read.md) | fixed |
 | [Behind HAProxy, a failed upload after an empty one looks stored](haproxy-hides-connection-close.md) | fixed |
+| [An upload loses its parts after seven days, even while more arrive](an-upload-loses-its-parts-after-a-week.md) | fixed |
 | [Leaping clocks destroy objects, uploads and locked versions](leaping-clocks-destroy-data.md) | fixed |
 | [`mc mv` destroys an object when its copy fails after the early `200`](mc-takes-a-late-error-for-a-result.md) | fixed |
 | [Our nginx file sends a write again when its node dies](nginx-repeats-a-write.md) | fixed |
@@ -130,6 +131,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
+| [After two puts in one second, If-Modified-Since gives 304 for the new bytes](two-puts-share-a-second.md) | fixed |
 | [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | fixed |
 | [An object that is replaced just as the clocks reach its date shares it](clocks-reach-a-date-in-the-future.md) | fixed |
 | [With right clocks, a paused write is dated in the future](a-paused-write-is-dated-in-the-future.md) | fixed |

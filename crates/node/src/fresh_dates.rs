@@ -37,6 +37,7 @@ struct Seen {
     asked: Instant,
     /// A second after it was last seen with an earlier one.
     fresh_until: Option<Instant>,
+    raced_until: Option<Instant>,
 }
 
 impl FreshDates {
@@ -48,7 +49,7 @@ impl FreshDates {
             self.young_until = Some(asked + SECOND);
         }
         let date_s = (date_ms > 0).then_some(date_ms / SECOND_MS);
-        let first = Seen { date_s, asked, fresh_until: None };
+        let first = Seen { date_s, asked, fresh_until: None, raced_until: None };
         let seen = self.young.entry(key).or_insert_with(|| self.old.remove(&key).unwrap_or(first));
         if date_s > seen.date_s {
             (seen.date_s, seen.fresh_until) = (date_s, Some(seen.asked + SECOND));
@@ -57,6 +58,19 @@ impl FreshDates {
         let is_fresh = date_s == seen.date_s && Some(asked) < seen.fresh_until;
         let closed_s = date_s.filter(|_| !is_fresh);
         closed_s.map_or(date_ms, closed_ms)
+    }
+
+    /// For a second from now, the key has a write that [`tell`](Self::tell) may not know of. It comes
+    /// just after that.
+    pub fn note_race(&mut self, key: u64, now: Instant) {
+        if let Some(seen) = self.young.get_mut(&key) {
+            seen.raced_until = Some(now + SECOND);
+        }
+    }
+
+    /// Whether that second lasts.
+    pub fn is_raced(&self, key: u64, now: Instant) -> bool {
+        self.young.get(&key).is_some_and(|it| Some(now) < it.raced_until)
     }
 }
 

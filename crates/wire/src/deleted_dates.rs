@@ -21,18 +21,44 @@ const MAX_CURRENT_NAMES: usize = 16 * 1024;
 
 /// What a voter knows of the dates that a key has had, or 0.
 #[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+#[serde(from = "Told", into = "Told")]
 pub struct Dates {
     /// Of the key's last object, whether or not that has been deleted. One that is not
     /// [fresh](crate::fresh_dates) is told as the last millisecond of its second.
     pub own_ms: u64,
     /// That object's mark or, if it is deleted, a bound on the dates that are not kept by name.
     pub bound_s: u64,
+    /// Whether another write of the key may be under way, or has only just raced one. It is told only
+    /// from [`cairn_map::Level::FOURTH`] on.
+    pub is_raced: bool,
+}
+
+/// [`Dates`] in the bytes that every level has.
+#[derive(Serialize, Deserialize)]
+struct Told {
+    own_ms: u64,
+    /// No date has the bit [`RACED`].
+    bound_s: u64,
+}
+
+const RACED: u64 = 1 << 63;
+
+impl From<Dates> for Told {
+    fn from(Dates { own_ms, bound_s, is_raced }: Dates) -> Self {
+        Self { own_ms, bound_s: bound_s.min(!RACED) | if is_raced { RACED } else { 0 } }
+    }
+}
+
+impl From<Told> for Dates {
+    fn from(Told { own_ms, bound_s }: Told) -> Self {
+        Self { own_ms, bound_s: bound_s & !RACED, is_raced: bound_s & RACED != 0 }
+    }
 }
 
 impl Dates {
     pub fn of(object: &Attributes) -> Self {
         let bound_s = object.ambiguous_until_s.map_or(0, NonZeroU64::get);
-        Self { own_ms: object.modified_ms, bound_s }
+        Self { own_ms: object.modified_ms, bound_s, is_raced: false }
     }
 }
 

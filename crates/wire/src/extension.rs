@@ -19,11 +19,35 @@ pub struct ObjectExtension {
     pub pinned_at: Option<Position>,
     /// The write whose bytes it has, if it has been written again without a pin. It orders nothing.
     pub origin: Option<Position>,
+    /// Written only from [`cairn_map::Level::FOURTH`] on.
+    pub shared_date: Option<SharedDate>,
+}
+
+/// Which dates an earlier object of the same name may have had, though all clocks were right.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SharedDate {
+    /// It replaced one of its own second.
+    OwnSecond,
+    /// It raced another write, which may have been dated after it and shown before it. No two
+    /// writes race for longer than [`MAX_LEAD_MS`].
+    Raced,
+}
+
+/// Whether a client that has a copy of this date may have an earlier object than this one.
+pub fn may_share_date(attributes: &Attributes, date_s: u64) -> bool {
+    match ObjectExtension::of(&attributes.extension).shared_date {
+        Some(SharedDate::OwnSecond) => date_s == attributes.modified_ms / 1000,
+        Some(SharedDate::Raced) => {
+            date_s <= attributes.modified_ms.saturating_add(MAX_LEAD_MS) / 1000
+        }
+        None => false,
+    }
 }
 
 /// The position of a null version, which has no nonce. Its length is fixed so that a lock fits beside it.
 type Pin = [u8; Position::BYTES - size_of::<u32>()];
 
+/// A [`SharedDate`] may follow it.
 #[derive(Serialize, Deserialize)]
 enum Encoded {
     DeleteMarker,
@@ -44,11 +68,15 @@ impl ObjectExtension {
         if extension.is_empty() {
             return Self::default();
         }
-        let Some(encoded) = extension.get() else { return Self::default() };
+        let marked = || extension.get().map(|(encoded, shared)| (encoded, Some(shared)));
+        let Some((encoded, shared_date)) = extension.get().map(|it| (it, None)).or_else(marked)
+        else {
+            return Self::default();
+        };
         let position = |pin: Pin| {
             Some(Position::from_bytes(std::array::from_fn(|at| pin.get(at).map_or(0, |&it| it))))
         };
-        let plain = Self::default();
+        let plain = Self { shared_date, ..Self::default() };
         match encoded {
             Encoded::DeleteMarker => Self { is_marker: true, ..plain },
             Encoded::Locked(lock) => Self { lock, ..plain },
@@ -82,12 +110,14 @@ impl VersionId {
 }
 
 impl From<ObjectExtension> for Extension {
-    fn from(ObjectExtension { is_marker, mut lock, pinned_at, origin }: ObjectExtension) -> Self {
+    fn from(
+        ObjectExtension { is_marker, mut lock, pinned_at, origin, shared_date }: ObjectExtension,
+    ) -> Self {
         // There is room for one. A pin tells the origin too, and a marker has no bytes.
         let position = pinned_at.or(origin.filter(|_| !is_marker));
         let pin = position.and_then(|it| it.to_bytes().first_chunk().copied());
         let encoded = match (is_marker, pin) {
-            (false, None) if lock == ObjectLock::default() => {
+            (false, None) if lock == ObjectLock::default() && shared_date.is_none() => {
                 return Self::default();
             }
             (false, None) => Encoded::Locked(lock),
@@ -104,7 +134,8 @@ impl From<ObjectExtension> for Extension {
                 }
             }
         };
-        Self::of(&encoded).expect("it has 40 bytes at most")
+        let stored = shared_date.map_or_else(|| Self::of(&encoded), |it| Self::of(&(&encoded, it)));
+        stored.expect("it has 41 bytes at most")
     }
 }
 
@@ -173,12 +204,32 @@ mod tests {
     }
 
     #[test]
+    fn a_shared_date_fits_beside_all_else_and_outlasts_a_lock_and_a_pin() {
+        let plain = ObjectExtension { shared_date: Some(SharedDate::Raced), ..Default::default() };
+        let origin = Some(Position { nonce: 0, ..Position::TOP });
+        let full = ObjectExtension { lock: LONGEST_LOCK, origin, ..plain };
+        assert_eq!([plain, full].map(|it| ObjectExtension::of(&it.into())), [plain, full]);
+        let [plain, full] =
+            [plain, full].map(|it| Attributes { extension: it.into(), ..Default::default() });
+        assert_eq!(lasting_attributes(full), plain);
+    }
+
+    #[test]
     fn each_form_keeps_its_stored_bytes() {
         let (lock, marker) = (LONGEST_LOCK, ObjectExtension::marker());
         let (pinned_at, pin) = (Some(Position::from_bytes([7; 32])), [7_u8; 28]);
         for (extension, stored) in [
             (marker.into(), Extension::of(&0_u8)),
             (lock.into(), Extension::of(&(1_u8, lock))),
+            (
+                ObjectExtension {
+                    lock,
+                    shared_date: Some(SharedDate::Raced),
+                    ..Default::default()
+                }
+                .into(),
+                Extension::of(&(1_u8, lock, 1_u8)),
+            ),
             (ObjectExtension { pinned_at, ..marker }.into(), Extension::of(&(2_u8, pin))),
             (
                 ObjectExtension { lock, pinned_at, ..Default::default() }.into(),

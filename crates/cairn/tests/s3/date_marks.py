@@ -109,3 +109,19 @@ class OnceForgotten(Dated):
             self.assertLessEqual(self.date(key), datetime.now(UTC))
             self.assert_fails("304", self.read, key, IfModifiedSince=self.date(key))
             self.assertEqual(self.read(key, IfUnmodifiedSince=self.date(key)), b"new")
+
+
+class InOneSecond(BucketTest):
+    def test_new_bytes_get_no_304_and_other_conditions_on_their_date_hold(self):
+        shared = 0
+        for key in map(str, range(10)):
+            self.put(key, b"old")
+            old = self.s3.head_object(**self.at(key))["LastModified"]
+            self.assert_fails("304", self.read, key, IfModifiedSince=old)
+            self.put(key, b"new")
+            self.assertEqual(self.read(key, IfModifiedSince=old), b"new")
+            new = self.s3.head_object(**self.at(key))["LastModified"]
+            self.assertEqual(self.read(key, IfUnmodifiedSince=new), b"new")
+            self.assert_fails("304", self.read, key, IfModifiedSince=new + timedelta(seconds=1))
+            shared += new == old
+        self.assertGreater(shared, 0)

@@ -36,3 +36,8 @@ fn after_clocks_were_ahead_no_condition_takes_a_new_object_for_a_deleted_one() {
     assert!(!warns());
     run("date_marks.OnceForgotten", &cluster);
 }
+
+#[test]
+fn an_object_does_not_pass_for_one_of_the_same_second() {
+    run("date_marks.InOneSecond", &cluster(&["--disks", "1"]));
+}

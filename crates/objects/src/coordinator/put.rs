@@ -82,7 +82,8 @@ impl Coordinator {
         undated: Attributes,
         dating: Dating,
     ) -> Result<Attributes, Error> {
-        let dated = self.retain_by_default(key, id, dating.date(&self.node, undated).await?)?;
+        let dated =
+            self.retain_by_default(key, id, dating.date(&self.node, key, undated).await?)?;
         Ok(Attributes { tags_id: Some(Tagged::id_from(self.node.env.runtime.random())), ..dated })
     }
 

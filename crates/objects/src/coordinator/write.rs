@@ -36,7 +36,7 @@ impl Coordinator {
         Sender::confirm()?;
         let mut dated = Attributes::default();
         if let Content::Object { attributes, body, .. } = &mut content {
-            let new = dating.date(&self.node, *attributes).await?;
+            let new = dating.date(&self.node, key, *attributes).await?;
             dated = if is_delete { new.attributes } else { self.retain_by_default(key, id, new)? };
             *attributes = dated;
             self.admit_inline(key, body)?;

@@ -64,7 +64,7 @@ impl Registers {
         let mut object = versioning.has_versions().then(marker);
         if let Some((attributes, _)) = &mut object {
             self.require_room_to_delete(key).await?;
-            *attributes = dating.date(&self.node, *attributes).await?.attributes;
+            *attributes = dating.date(&self.node, key, *attributes).await?.attributes;
         }
         let write = Some(Write { id, version, object });
         Ok(Claim { write, ..Claim::NOTHING })

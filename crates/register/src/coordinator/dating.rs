@@ -5,11 +5,13 @@
 //!
 //! An object follows the date of its name's last one. Where that is not known, only a bound on it,
 //! the object keeps its true date and is [marked](Attributes::ambiguous_until_s) with the bound.
+//! One that shares its second with the last, or races another write, has [a lesser mark](SharedDate).
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
+use cairn_map::Level;
 use cairn_store::{Attributes, Key};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -17,11 +19,12 @@ use smallvec::SmallVec;
 
 use super::calls::Calls;
 use crate::deleted_dates::Dates;
+use crate::extension::{ObjectExtension, SharedDate};
 use crate::fresh_dates::{SECOND_MS, closed_ms, is_closed};
 use crate::message::{Op, Reply, Reservation};
 use crate::node::clock::MAX_LEAD_MS;
 use crate::route::{MAX_SEATS, Route, Seat};
-use crate::{ClusterTime, Error, Instant, LAST_DATE_MS, Node};
+use crate::{ClusterTime, Error, Instant, LAST_DATE_MS, Node, key};
 
 /// The milliseconds of a date that writes have pushed ahead are odd, and all others are made even.
 /// They count up by two with each push, and from this value on the key is taken for a busy one.
@@ -35,6 +38,7 @@ pub struct Dating {
     /// The highest [bound](Dates::bound_s) that was told.
     bound_s: u64,
     replaced_ms: u64,
+    is_raced: bool,
     is_strictly_later: bool,
 }
 
@@ -68,6 +72,7 @@ impl Dating {
     pub fn note_dates(&mut self, dates: Dates) {
         self.replaced_ms = self.replaced_ms.max(dates.own_ms);
         self.bound_s = self.bound_s.max(dates.bound_s);
+        self.is_raced |= dates.is_raced;
     }
 
     /// The write is to have a later date than the one before, if only by a millisecond.
@@ -76,10 +81,27 @@ impl Dating {
     }
 
     /// Gives an object the median of the clocks, or a later date if the key's last object had one.
-    pub async fn date(self, node: &Arc<Node>, object: Attributes) -> Result<Dated, Error> {
+    pub async fn date(
+        self,
+        node: &Arc<Node>,
+        key: &Key,
+        object: Attributes,
+    ) -> Result<Dated, Error> {
         let Choice { date_ms: modified_ms, made_ms, .. } = self.await_date(node).await?;
         let mark_s = NonZeroU64::new(self.bound_s).filter(|it| it.get() >= modified_ms / SECOND_MS);
-        let attributes = Attributes { modified_ms, ambiguous_until_s: mark_s, ..object };
+        let mut attributes = Attributes { modified_ms, ambiguous_until_s: mark_s, ..object };
+        let is_shared = self.replaced_ms / SECOND_MS == modified_ms / SECOND_MS;
+        let shared = if self.is_raced {
+            Some(SharedDate::Raced)
+        } else {
+            is_shared.then_some(SharedDate::OwnSecond)
+        };
+        if shared.is_some() && key::is_dated(key) && node.peek_map().active_level() >= Level::FOURTH
+        {
+            attributes = ObjectExtension::change(attributes, |it| {
+                it.shared_date = shared.filter(|_| !it.is_marker);
+            });
+        }
         Ok(Dated { attributes, made_ms })
     }
 

@@ -49,6 +49,7 @@ impl Replica {
         Ok(Dates {
             own_ms: noted_ms.max(self.store.removed_date_ms(key)),
             bound_s: table.bound_s(bucket),
+            is_raced: false,
         })
     }
 

@@ -96,6 +96,7 @@ impl Handler<'_> {
             Reservation::Counter(counter) => (counter, None),
         };
         let reserve = |route: &Route| {
+            let rival = self.replica.unfinished.highest_rival(&key, write);
             let write = write.and_then(|version| {
                 let id = match reservation {
                     Reservation::Resent(_) => VersionId::Null,
@@ -112,9 +113,10 @@ impl Handler<'_> {
                 self.replica.unfinished.begin(&register, version, route);
                 Some((register, version))
             });
-            (self.replica.reservations.reserve(&key, counter), write, route.versioning)
+            (self.replica.reservations.reserve(&key, counter), write, route.versioning, rival)
         };
-        let (counter, write, versioning) = self.admit(&key, reserve).await?;
+        let is_claim = write.is_none() && counter > 0;
+        let (counter, write, versioning, rival) = self.admit(&key, reserve).await?;
         let asked = self.node.now();
         let (holder, held) = match versioning.has_versions() && Kind::Object.is_kind_of(&key) {
             true => Box::pin(self.top(&key, self.prompt_sight())).await?,
@@ -130,13 +132,33 @@ impl Handler<'_> {
                 self.replica.unfinished.finish(&register, own.version);
             }
         }
-        let dates = self.dates(&key, held, asked).await?;
+        let mut dates = self.dates(&key, held, asked).await?;
+        if self.node.peek_map().active_level() >= cairn_map::Level::FOURTH {
+            dates.is_raced = self.is_raced(&key, rival > Some(written), is_claim);
+        }
         let counter = if self.node.peek_map().obeys(Rule::Reservations) { counter } else { 0 };
         Ok(Reply::Reserved {
             highest: written.max(Version { epoch, counter, ..Version::default() }),
             wall_ms: self.node.env.runtime.wall_ms(),
             dates,
         })
+    }
+
+    /// Whether another write may show before the one that asks, with a date that this voter cannot tell.
+    ///
+    /// A claim leaves no entry among the unfinished writes, so it counts for a while. So does a race, as
+    /// the write that lost it may have had the later date. Claims follow each other's dates.
+    fn is_raced(&self, key: &Key, has_rival: bool, is_claim: bool) -> bool {
+        let name = match Kind::Claim.is_kind_of(key) {
+            true => xxh3_64(&key::as_kind(key, Kind::Object)),
+            false => xxh3_64(key),
+        };
+        let (mut fresh, now) = (self.replica.reservations.dates.lock(), self.node.now());
+        let was_raced = fresh.is_raced(name, now);
+        if has_rival || is_claim {
+            fresh.note_race(name, now);
+        }
+        has_rival || (was_raced && !is_claim)
     }
 
     /// Before a commit on which this member may not have voted. If it did not see the date change,
@@ -176,8 +198,8 @@ impl Handler<'_> {
             && key::versioning(&self.node.peek_map(), &key).has_versions()
             && let Some(live) = Box::pin(self.highest_live(&key)).await?.and_then(|it| it.object)
         {
-            let Dates { own_ms, bound_s } = Dates::of(&live.attributes);
-            dates = Dates { own_ms: dates.own_ms.max(own_ms), bound_s: dates.bound_s.max(bound_s) };
+            let Dates { own_ms, bound_s, .. } = Dates::of(&live.attributes);
+            (dates.own_ms, dates.bound_s) = (dates.own_ms.max(own_ms), dates.bound_s.max(bound_s));
         }
         let mut fresh = self.replica.reservations.dates.lock();
         dates.own_ms = fresh.tell(xxh3_64(&key), dates.own_ms, asked);

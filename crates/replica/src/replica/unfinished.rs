@@ -99,6 +99,17 @@ impl UnfinishedWrites {
         (*highest, *epoch) = (version.max(*highest), route.epoch.max(*epoch));
     }
 
+    /// The highest write of the name at `null` that is not of the writer of `own`.
+    pub(super) fn highest_rival(&self, null: &Key, own: Option<Version>) -> Option<Version> {
+        let table = self.0.lock();
+        if table.keys.is_empty() || !key::Kind::Object.is_kind_of(null) {
+            return None;
+        }
+        let versions = table.keys.range(key::versions_of(null)).map(|(_, it)| it);
+        let writes = versions.chain(table.keys.get(null)).map(|&(version, _)| version);
+        writes.filter(|it| own.is_none_or(|own| own.writer != it.writer)).max()
+    }
+
     /// This disk durably has `version` or a higher one.
     pub fn finish(&self, key: &[u8], version: Version) {
         let mut table = self.0.lock();

@@ -2,6 +2,7 @@
 
 use std::time::UNIX_EPOCH;
 
+use cairn_cluster::may_share_date;
 use cairn_store::Attributes;
 use hyper::header::{self, HeaderName};
 use hyper::{HeaderMap, StatusCode};
@@ -56,7 +57,14 @@ impl Conditions {
         let is_modified = |name, in_doubt: Option<bool>| {
             let since = text::header(headers, name).and_then(text::date)?;
             let since_s = since.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_secs());
-            Some(object.is_modified_since(since_s).or(in_doubt).ok_or_else(ambiguous_date))
+            // So common a doubt is heeded only where that gives no error.
+            let if_shared = in_doubt.filter(|_| may_share_date(object, since_s));
+            Some(
+                if_shared
+                    .or(object.is_modified_since(since_s))
+                    .or(in_doubt)
+                    .ok_or_else(ambiguous_date),
+            )
         };
         let is_expected = match text::header(headers, &self.matches) {
             Some(tags) => lists(tags, object, |tag| tag),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cairn_bench::history::Condition;
 use cairn_cluster::notes::{self, DeletedDate};
-use cairn_cluster::{ByteRange, Error, Host, Operation, Runtime};
+use cairn_cluster::{ByteRange, Error, Host, Operation, Runtime, may_share_date};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::dice;
 use cairn_sim::cluster::machinery::executor::{now, sleep};
@@ -74,6 +74,66 @@ async fn write(stage: &Stage, name: &str, kind: &str) -> Result<(), Error> {
 const CREATIONS: [&str; 4] = ["put", "put if absent", "completion", "completion if absent"];
 const OVERWRITES: [&str; 5] =
     ["put", "put if present", "completion", "completion if present", "copy onto itself"];
+
+/// Whether a client that has the `old` object gets 304 for the `new` one.
+fn passes_for(new: &Attributes, old: &Attributes) -> bool {
+    let since_s = old.modified_ms / 1000;
+    new.is_modified_since(since_s) == Some(false) && !may_share_date(new, since_s)
+}
+
+#[test]
+fn no_kind_of_write_passes_for_one_of_the_same_second() {
+    holds(async |stage| {
+        let mut shared = 0;
+        for (kinds, is_deleted) in [(&OVERWRITES[..], false), (&CREATIONS, true)] {
+            for kind in kinds {
+                let name = format!("{kind} {is_deleted}");
+                sleep(ms(1000 - now().subsec_millis() as u64)).await;
+                write(&stage, &name, "put").await.expect("all are well");
+                let old = get(&stage, &name).await.expect("it was put");
+                assert!(passes_for(&old, &old), "a first put is marked");
+                if is_deleted {
+                    stage.client(WRITER).delete(&name).await.expect("all are well");
+                }
+                write(&stage, &name, kind).await.expect("all are well");
+                let new = get(&stage, &name).await.expect("it was put");
+                assert!(!passes_for(&new, &old), "{name} passes for the old");
+                assert_eq!(new.ambiguous_until_s, None, "other conditions are refused");
+                shared += usize::from(new.modified_ms / 1000 == old.modified_ms / 1000);
+            }
+        }
+        assert!(shared > 0, "no two writes came in one second");
+        sleep(ms(2000)).await;
+        write(&stage, "put false", "put").await.expect("all are well");
+        let later = get(&stage, "put false").await.expect("it was put");
+        assert!(passes_for(&later, &later), "the mark is passed on");
+        Ok(())
+    });
+}
+
+/// The second has its version and its date before the first shows.
+#[test]
+fn a_put_does_not_pass_for_one_that_it_has_raced() {
+    holds(async |stage| {
+        let [first, second] = [WRITER, READER].map(|it| stage.hold(it, [A, B, C], "Commit"));
+        let put = async |node, delay| {
+            sleep(delay).await;
+            stage.client(node).put("raced", 100).await.expect("all are well")
+        };
+        let watch = async {
+            sleep(ms(300)).await;
+            first.release();
+            sleep(ms(200)).await;
+            let old = get(&stage, "raced").await.expect("the first has landed");
+            second.release();
+            old
+        };
+        let (_, _, old) = futures::join!(put(WRITER, ms(0)), put(READER, ms(100)), watch);
+        let new = get(&stage, "raced").await.expect("it was put");
+        assert!(new != old && !passes_for(&new, &old), "it passes for the old");
+        Ok(())
+    });
+}
 
 #[test]
 fn more_deleted_dates_in_the_future_than_a_disk_keeps_move_no_other_key() {
