@@ -85,6 +85,10 @@ pub enum Privilege {
     Quota(BucketId),
     /// Whether a bucket's owner wants a lifecycle rule on uploads. The count is odd while that is so.
     UploadRules(BucketId),
+    /// A bucket's default encryption. Every change withdraws the old one.
+    Encryption(BucketId),
+    /// Which of a bucket's folders have keys of their own, likewise.
+    KeyDepth(BucketId),
 }
 
 impl Privilege {
@@ -99,6 +103,8 @@ impl Privilege {
             | Self::Lifecycle(id)
             | Self::Lock(id)
             | Self::UploadRules(id)
+            | Self::Encryption(id)
+            | Self::KeyDepth(id)
             | Self::Versioning(id) => Some(id),
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,
         }

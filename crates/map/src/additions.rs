@@ -1,10 +1,10 @@
 //! The parts of the map that [`Level::FOURTH`](crate::Level::FOURTH) has added.
 
-use imbl::OrdSet;
+use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Sum, Table};
-use crate::{BucketId, DiskId};
+use crate::{BucketId, ClusterKey, DiskId};
 
 /// A snapshot ends with these only if one is set, and only a change of that level may set one. So
 /// until then, earlier releases read the same bytes and get the same checksum.
@@ -16,6 +16,8 @@ pub(crate) struct Additions {
     pub terms: imbl::OrdMap<crate::Topic, crate::topic::CountedTerms>,
     /// See [`Map::purged_buckets`](crate::Map::purged_buckets).
     pub purged: OrdSet<BucketId>,
+    /// By id.
+    pub keys: OrdMap<u64, ClusterKey>,
 }
 
 impl Additions {
@@ -26,9 +28,10 @@ impl Additions {
 
 impl Table for Additions {
     fn compare(&self, after: &Self, sum: &mut Sum) {
-        let Self { released, terms, purged } = self;
+        let Self { released, terms, purged, keys } = self;
         sum.set(released, &after.released);
         sum.map(terms, &after.terms);
         sum.set(purged, &after.purged);
+        sum.map(keys, &after.keys);
     }
 }

@@ -77,6 +77,10 @@ impl Checksum {
             maintenance: map,
             additions: table,
         }
+        sum.map_as(&before.buckets, &after.buckets, |id, bucket| {
+            let added = Vec::from_iter(bucket.settings.added());
+            (!added.is_empty()).then_some((id, added))
+        });
         Self(sum.total.to_le_bytes())
     }
 }
@@ -122,11 +126,21 @@ impl Sum {
         before: &OrdMap<K, V>,
         after: &OrdMap<K, V>,
     ) {
+        self.map_as(before, after, |key, value| Some((key, value)));
+    }
+
+    /// The same, with what `term` makes of each entry, if anything.
+    fn map_as<'a, K: Ord + Clone, V: PartialEq + Clone, T: Serialize>(
+        &mut self,
+        before: &'a OrdMap<K, V>,
+        after: &'a OrdMap<K, V>,
+        term: impl Fn(&'a K, &'a V) -> Option<T>,
+    ) {
         let differences = (!before.ptr_eq(after)).then(|| before.diff(after));
         self.replace(differences.into_iter().flatten().map(|item| match item {
-            ordmap::DiffItem::Add(key, value) => (None, Some((key, value))),
-            ordmap::DiffItem::Update { old, new } => (Some(old), Some(new)),
-            ordmap::DiffItem::Remove(key, value) => (Some((key, value)), None),
+            ordmap::DiffItem::Add(key, value) => (None, term(key, value)),
+            ordmap::DiffItem::Update { old, new } => (term(old.0, old.1), term(new.0, new.1)),
+            ordmap::DiffItem::Remove(key, value) => (term(key, value), None),
         }));
     }
 

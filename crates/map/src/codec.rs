@@ -1,5 +1,7 @@
 //! Maps and deltas as bytes, for the registry.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -9,7 +11,9 @@ use crate::compat::format_7::Map7;
 use crate::compat::format_9::Map9;
 use crate::format::Format;
 use crate::level::LevelState;
-use crate::{Change, Checksum, ClusterId, Level, Map, Refusal, Undecodable, registry};
+use crate::{
+    BucketId, Change, Checksum, ClusterId, Level, Map, Refusal, Setting, Undecodable, registry,
+};
 
 const AMPLE_BYTES_PER_PARTITION: usize = 32;
 
@@ -59,10 +63,26 @@ impl Map {
     pub fn encode(&self) -> Bytes {
         // Growing a buffer of megabytes step by step would touch three times as much memory.
         let expected_bytes = self.partition_count() as usize * AMPLE_BYTES_PER_PARTITION;
-        match self.additions.is_empty() {
+        let added = self.buckets().flat_map(|it| it.settings.added().map(|added| (it.id, added)));
+        let settings = Vec::from_iter(added);
+        match self.additions.is_empty() && settings.is_empty() {
             true => encode(self, expected_bytes),
-            false => encode(&(self, &self.additions), expected_bytes),
+            false => encode(&(self, &self.additions, settings), expected_bytes),
         }
+    }
+
+    /// With what follows it in a snapshot.
+    fn with_additions(mut self, rest: &[u8]) -> Result<Self, Undecodable> {
+        let settings: Vec<(BucketId, Setting)>;
+        (self.additions, settings) = decode(rest)?;
+        if self.additions.is_empty() && settings.is_empty() {
+            return Err(Undecodable::Corrupt);
+        }
+        for (id, setting) in settings {
+            let bucket = self.buckets.get_mut(&id).ok_or(Undecodable::Corrupt)?;
+            Arc::make_mut(bucket).settings.replace(setting);
+        }
+        Ok(self)
     }
 
     /// Fails if this build cannot read the format of `snapshot`.
@@ -77,9 +97,7 @@ impl Map {
             (Format::V9, body) => decode::<Map9>(body).map(Self::from),
             (Format::V10, body) => match postcard::take_from_bytes::<Self>(body) {
                 Ok((map, [])) => Ok(map),
-                Ok((map, rest)) => Some(Self { additions: decode(rest)?, ..map })
-                    .filter(|it| !it.additions.is_empty())
-                    .ok_or(Undecodable::Corrupt),
+                Ok((map, rest)) => map.with_additions(rest),
                 Err(_) => Err(Undecodable::Corrupt),
             },
         }
@@ -178,6 +196,7 @@ mod tests {
             .of::<registry::Call>()
             .of::<Result<registry::Answer, registry::Error>>()
             .of::<registry::State>()
+            .of::<(crate::additions::Additions, Vec<(BucketId, Setting)>)>()
             .with("a whole map", map.encode())
             .with("a whole delta", delta.unwrap())
             .with("a leap", registry::leap(7))

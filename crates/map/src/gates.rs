@@ -107,6 +107,7 @@ impl Change {
             | Self::NoteDiverged { .. } => Level::FIRST,
             Self::ListNode { .. } | Self::ReleaseDisk { .. } => Level::FOURTH,
             Self::PurgeBucket { .. } => Level::FOURTH,
+            Self::KeepKeys(_) => Level::FOURTH,
             Self::Configure { setting, .. } => setting.level(),
             Self::SetTerms { .. } => Level::FOURTH,
             // It brings the level of its entry back with it.
@@ -126,6 +127,7 @@ impl CatalogEntry {
             Self::Withdrawn { privilege, .. } => privilege.level(),
             Self::Kept { setting, .. } => setting.level(),
             Self::Level(level) => *level,
+            Self::Key(_) => Level::FOURTH,
         }
     }
 }
@@ -151,6 +153,7 @@ impl Privilege {
             | Self::Recovered(_) => Level::FIRST,
             Self::Tags(_) => Level::BUCKET_TAGS,
             Self::UploadRules(_) => Level::THIRD,
+            Self::Encryption(_) | Self::KeyDepth(_) => Level::FOURTH,
             Self::Versioning(_) | Self::Lock(_) => Level::FIRST,
         }
     }

@@ -2,14 +2,15 @@
 //!
 //! Every setting is a [`Privilege`], so the [catalog](crate::CatalogEntry) on each disk says how far
 //! it has changed. A new one needs a variant of [`Setting`] and of [`Privilege`], a field of
-//! [`Settings`], and a rule in [`Setting::after_restore`].
+//! [`Settings`], and a rule in [`Setting::after_restore`]. That field is skipped when a bucket is
+//! encoded: a snapshot ends with the [added](Settings::added) settings.
 
 use std::mem::replace;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, BucketLock, Lifecycle, Privilege, Public, Versioning};
+use crate::{BucketId, BucketLock, Level, Lifecycle, Privilege, Public, Versioning};
 
 /// One setting, with a value.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -28,6 +29,10 @@ pub enum Setting {
     Lock(Option<BucketLock>),
     /// See [`Settings::quota_bytes`].
     Quota(Option<u64>),
+    /// See [`Settings::encryption`].
+    Encryption(Bytes),
+    /// See [`Settings::key_depth`].
+    KeyDepth(u8),
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
@@ -48,6 +53,7 @@ impl Setting {
             Self::Tags(_) | Self::Versioning(_) | Self::Lock(_) | Self::Quota(_) => {
                 AfterRestore::Kept
             }
+            Self::Encryption(_) | Self::KeyDepth(_) => AfterRestore::Kept,
         }
     }
 
@@ -61,6 +67,8 @@ impl Setting {
             Self::Lifecycle(_) => Privilege::Lifecycle(bucket),
             Self::Lock(_) => Privilege::Lock(bucket),
             Self::Quota(_) => Privilege::Quota(bucket),
+            Self::Encryption(_) => Privilege::Encryption(bucket),
+            Self::KeyDepth(_) => Privilege::KeyDepth(bucket),
         }
     }
 
@@ -73,7 +81,8 @@ impl Setting {
     pub fn size_bytes(&self) -> usize {
         match self {
             Self::PublicRead(_) | Self::Versioning(_) | Self::Lock(_) | Self::Quota(_) => 0,
-            Self::Cors(bytes) | Self::Tags(bytes) => bytes.len(),
+            Self::KeyDepth(_) => 0,
+            Self::Cors(bytes) | Self::Tags(bytes) | Self::Encryption(bytes) => bytes.len(),
             Self::Lifecycle(rules) => rules.size_bytes(),
         }
     }
@@ -105,13 +114,34 @@ pub struct Settings {
     /// Off by default, as no size suits every bucket. Set it to keep one bucket from filling the
     /// cluster. See `journal/usage-and-quotas.md`.
     pub quota_bytes: Option<u64>,
+    /// How new objects are encrypted unasked, as the frontend encodes that. Empty if they are not.
+    ///
+    /// Off by default, as a lost master key then loses the objects. Turn it on where a disk may leave
+    /// the building. See `journal/encryption.md`.
+    #[serde(skip)]
+    pub encryption: Bytes,
+    /// Encrypted objects that share so many leading path segments share a key, which can be erased.
+    ///
+    /// Zero, for none, by default, as such a key costs each put a read. Set it if each user has a folder,
+    /// and may ask to be forgotten. See `journal/encryption.md`.
+    #[serde(skip)]
+    pub key_depth: u8,
 }
 
 impl Settings {
     /// Each setting, whether it is on or off.
     pub fn all(&self) -> impl Iterator<Item = Setting> + use<> {
-        let Self { public_read, cors, tags, versioning, lifecycle, lock, quota_bytes } =
-            self.clone();
+        let Self {
+            public_read,
+            cors,
+            tags,
+            versioning,
+            lifecycle,
+            lock,
+            quota_bytes,
+            encryption,
+            key_depth,
+        } = self.clone();
         [
             Setting::PublicRead(public_read),
             Setting::Cors(cors),
@@ -120,8 +150,15 @@ impl Settings {
             Setting::Lifecycle(lifecycle),
             Setting::Lock(lock),
             Setting::Quota(quota_bytes),
+            Setting::Encryption(encryption),
+            Setting::KeyDepth(key_depth),
         ]
         .into_iter()
+    }
+
+    /// Those that are on, and that the encoding of a bucket has no field for.
+    pub(crate) fn added(&self) -> impl Iterator<Item = Setting> + use<> {
+        self.all().filter(|it| it.level() >= Level::FOURTH && *it != it.off())
     }
 
     /// Sets one, and gives what it was.
@@ -134,6 +171,8 @@ impl Settings {
             Setting::Lifecycle(it) => Setting::Lifecycle(replace(&mut self.lifecycle, it)),
             Setting::Lock(it) => Setting::Lock(replace(&mut self.lock, it)),
             Setting::Quota(it) => Setting::Quota(replace(&mut self.quota_bytes, it)),
+            Setting::Encryption(it) => Setting::Encryption(replace(&mut self.encryption, it)),
+            Setting::KeyDepth(it) => Setting::KeyDepth(replace(&mut self.key_depth, it)),
         }
     }
 
@@ -164,6 +203,8 @@ mod tests {
                 .prop_map(Setting::PublicRead),
             value().prop_map(Setting::Cors),
             value().prop_map(Setting::Tags),
+            value().prop_map(Setting::Encryption),
+            (0..3_u8).prop_map(Setting::KeyDepth),
             prop::option::of(0..3_u64).prop_map(Setting::Quota),
             (0..3_usize)
                 .prop_map(|it| Setting::Lifecycle(Lifecycle(vec![Default::default(); it].into()))),
@@ -198,6 +239,7 @@ mod tests {
             history.push(map.clone());
             for setting in settings {
                 map.apply(&[Change::Configure { bucket, setting }]).unwrap();
+                prop_assert_eq!(Map::decode(&map.encode()), Ok(map.clone()));
                 history.push(map.clone());
             }
 
@@ -235,6 +277,26 @@ mod tests {
         assert_eq!(found.settings.versioning, Versioning::Enabled);
         assert_eq!([found.mode_changes.last, restored.fenced_at()], [restored.epoch(); 2]);
         assert!(found.mode_changes.first <= enabled_in);
+    }
+
+    #[test]
+    fn a_change_of_encryption_fences_even_when_it_is_recalled_and_shows_in_the_checksum() {
+        for setting in [Setting::Encryption("on".into()), Setting::KeyDepth(2)] {
+            let mut map = Map::new(ClusterId(1), (2, 3));
+            let (name, access) = ("photos".into(), Default::default());
+            map.apply(&[Change::CreateBucket { name, created_ms: 1, grouping_depth: 0, access }])
+                .unwrap();
+            let (bucket, mut restored, mut other) = (map.last_bucket, map.clone(), map.clone());
+            let set = [Change::Configure { bucket, setting: setting.clone() }];
+            map.apply(&set).unwrap();
+            assert_eq!(map.settings_fenced_by(map.bucket(bucket).unwrap()), map.epoch());
+            recall(&mut restored, &map);
+            assert_eq!(restored.fenced_at(), restored.epoch());
+
+            other.apply(&set).unwrap();
+            std::sync::Arc::make_mut(&mut other.buckets[&bucket]).set(setting.off());
+            assert_ne!(crate::Checksum::of(&other), crate::Checksum::of(&map));
+        }
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub struct Attributes {
     pub ambiguous_until_s: Option<NonZeroU64>,
     /// What else its kind of key keeps in the index.
     pub extension: Extension,
+    /// How much of its body is framing that its writer has added, as encryption does.
+    pub overhead_bytes: u64,
 }
 
 impl Attributes {
@@ -51,13 +53,24 @@ enum Extras {
     TagsId(NonZeroU32),
     DateMark(Option<NonZeroU32>, NonZeroU64),
     Extended(Option<NonZeroU32>, Option<NonZeroU64>, Extension),
+    Framed(Option<NonZeroU32>, Option<NonZeroU64>, Extension, u64),
 }
 
 impl From<Attributes> for Encoded {
     fn from(attributes: Attributes) -> Self {
-        let Attributes { etag, parts, modified_ms, tags_id, ambiguous_until_s, extension } =
-            attributes;
+        let Attributes {
+            etag,
+            parts,
+            modified_ms,
+            tags_id,
+            ambiguous_until_s,
+            extension,
+            overhead_bytes,
+        } = attributes;
         let extras = match ambiguous_until_s {
+            _ if overhead_bytes > 0 => {
+                Extras::Framed(tags_id, ambiguous_until_s, extension, overhead_bytes)
+            }
             _ if !extension.is_empty() => Extras::Extended(tags_id, ambiguous_until_s, extension),
             None => tags_id.map_or(Extras::None, Extras::TagsId),
             Some(until_s) => Extras::DateMark(tags_id, until_s),
@@ -77,6 +90,9 @@ impl From<Encoded> for Attributes {
             }
             Extras::Extended(tags_id, ambiguous_until_s, extension) => {
                 Self { tags_id, ambiguous_until_s, extension, ..plain }
+            }
+            Extras::Framed(tags_id, ambiguous_until_s, extension, overhead_bytes) => {
+                Self { tags_id, ambiguous_until_s, extension, overhead_bytes, ..plain }
             }
         }
     }
@@ -98,7 +114,9 @@ mod tests {
             for it in
                 [plain, marked].into_iter().flat_map(|it| [it, Attributes { extension, ..it }])
             {
-                assert_eq!(decode(&encode(&it)), Some(it));
+                for it in [it, Attributes { overhead_bytes: 28, ..it }] {
+                    assert_eq!(decode(&encode(&it)), Some(it));
+                }
             }
         }
     }

@@ -106,7 +106,8 @@ impl Serialize for Entry {
                     && attributes.parts == 0
                     && attributes.tags_id.is_none()
                     && attributes.ambiguous_until_s.is_none()
-                    && attributes.extension.is_empty() =>
+                    && attributes.extension.is_empty()
+                    && attributes.overhead_bytes == 0 =>
             {
                 let Attributes { etag, modified_ms, .. } = *attributes;
                 Stored::Plain { order: version.order, etag, modified_ms, chunk }

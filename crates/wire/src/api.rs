@@ -83,7 +83,7 @@ impl<'a, T: AsRef<str> + ?Sized> From<&'a T> for Address<'a> {
 pub struct ObjectInfo {
     /// Orders the writes to its key.
     pub version: Version,
-    /// The length of its body.
+    /// The length of its body, as it is stored.
     pub size_bytes: u64,
     /// Its ETag and time.
     pub attributes: Attributes,
@@ -97,6 +97,11 @@ impl ObjectInfo {
         let object = stat.object?;
         let (size_bytes, attributes) = (object.size_bytes, object.attributes);
         Some(Self { version: stat.version, size_bytes, attributes, version_id: VersionId::Null })
+    }
+
+    /// The length that clients know it by.
+    pub fn content_bytes(&self) -> u64 {
+        self.size_bytes.saturating_sub(self.attributes.overhead_bytes)
     }
 
     /// Its retention and legal hold.

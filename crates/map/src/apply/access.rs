@@ -90,6 +90,8 @@ impl Map {
             | Privilege::Tags(_)
             | Privilege::Lock(_)
             | Privilege::Quota(_)
+            | Privilege::Encryption(_)
+            | Privilege::KeyDepth(_)
             | Privilege::Versioning(_) => self
                 .setting_under(privilege)
                 .map_or(Ok(()), |(bucket, setting)| self.configure(bucket, &setting.off())),

@@ -70,7 +70,7 @@ impl Map {
                 self.begin_mode(id, mode_changes.first)?;
             }
         }
-        let old = self.bucket_mut(id)?.set(new.clone());
+        let old = self.set(id, new)?;
         let (privilege, off) = (new.privilege(id), new.off());
         // All the answers of one quorum are given under the same rules, as in one mode.
         if matches!(new, Setting::Lifecycle(_)) && old != *new {
@@ -98,13 +98,23 @@ impl Map {
             // This map has missed changes, and cannot tell when the first was.
             self.begin_mode(id, Epoch(0))?;
         }
-        self.bucket_mut(id)?.set(kept.clone());
+        self.set(id, kept)?;
         self.withdrawals.insert(kept.privilege(id), count);
         // A map that had forgotten the lock may have let versioning be suspended since.
         if self.bucket(id).is_some_and(|it| self.keeps_versioning(it)) {
             self.bucket_mut(id)?.settings.versioning = Versioning::Enabled;
         }
         Ok(())
+    }
+
+    /// Gives what the setting was. A change of encryption fences, or a node with an old map would go on
+    /// storing plaintext.
+    fn set(&mut self, id: BucketId, new: &Setting) -> Result<Setting, Refusal> {
+        let old = self.bucket_mut(id)?.set(new.clone());
+        if matches!(new, Setting::Encryption(_) | Setting::KeyDepth(_)) && old != *new {
+            self.fenced_at = self.epoch;
+        }
+        Ok(old)
     }
 
     /// While versioning is suspended, any write would replace a locked null version.

@@ -22,7 +22,8 @@ use crate::{Condition, Coordinator, Error, ObjectInfo, UploadId, VersionId, key}
 type Listed = [(u16, [u8; 16])];
 
 impl Coordinator {
-    /// Makes the object from these parts, and ends the upload. `metadata` is told their sizes.
+    /// Makes the object from these parts, and ends the upload. `metadata` is told their sizes, as
+    /// clients know them.
     pub async fn complete_upload(
         self: &Arc<Self>,
         bucket: &Bucket,
@@ -110,7 +111,8 @@ impl Coordinator {
             // The record is read last, as the parts of an upload that has ended are missing too.
             let found = self.find_parts(&upload, parts).await;
             let record = self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
-            let (versions, sizes) = found?;
+            let found = found?;
+            let sizes = Vec::from_iter(found.iter().map(|it| it.size_bytes));
             let size_bytes = sizes.iter().sum();
             self.require_fit(&key, Geometry::linked_bytes(&sizes)).await?;
             // Too few larger uploads fit on a disk for their entries to fill its headroom.
@@ -139,14 +141,25 @@ impl Coordinator {
                 VersionId::Own(_) => Replaced::Nothing { epoch, counter },
             };
             let extension = record.lock().into();
-            let undated = Attributes { etag, parts: count, extension, ..Attributes::default() };
+            let overhead_bytes = found.iter().map(|it| it.attributes.overhead_bytes).sum();
+            let undated = Attributes {
+                etag,
+                parts: count,
+                extension,
+                overhead_bytes,
+                ..Attributes::default()
+            };
             let attributes = self.attributes_of_claim(&key, version_id, undated, dating).await?;
             let write = Some(Write {
                 id: version_id,
                 version,
-                object: Some((attributes, metadata(sizes))),
+                object: Some((
+                    attributes,
+                    metadata(found.iter().map(ObjectInfo::content_bytes).collect()),
+                )),
             });
-            let body = Source::Parts(upload.clone(), versions);
+            let versions = parts.iter().zip(&found).map(|(listed, it)| (listed.0, it.version));
+            let body = Source::Parts(upload.clone(), versions.collect());
             let ends = Some(Ending { upload: id, replaces: Some(replaces) });
             match proposer.propose(Claim { write, ends, body, size_bytes, expiry: None }).await {
                 // A part has been sent again, perhaps with the same bytes.
@@ -159,21 +172,21 @@ impl Coordinator {
         }
     }
 
-    /// The version and the size of each listed part.
+    /// Each listed part.
     async fn find_parts(
         self: &Arc<Self>,
         upload: &Key,
         parts: &Listed,
-    ) -> Result<(Vec<(u16, Version)>, Vec<u64>), Error> {
+    ) -> Result<Vec<ObjectInfo>, Error> {
         let uploaded = self.parts(upload, 0, usize::from(u16::MAX)).await?;
         let find = |(index, &(number, etag)): (usize, &(u16, [u8; 16]))| {
             let found = uploaded.binary_search_by_key(&number, |(number, _)| *number).ok();
             let part = found.map(|at| uploaded[at].1).filter(|part| part.attributes.etag == etag);
             let part = part.ok_or(Error::InvalidPart(number))?;
-            if part.size_bytes < self.node.config.min_part_bytes && index + 1 < parts.len() {
+            if part.content_bytes() < self.node.config.min_part_bytes && index + 1 < parts.len() {
                 return Err(Error::PartTooSmall(number));
             }
-            Ok(((number, part.version), part.size_bytes))
+            Ok(part)
         };
         parts.iter().enumerate().map(find).collect()
     }

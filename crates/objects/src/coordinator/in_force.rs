@@ -68,6 +68,7 @@ impl Coordinator {
             Setting::Lock(lock) => lock.is_some() && map.obeys(Rule::ModeBarrier),
             Setting::Lifecycle(_) => map.obeys(Rule::LifecycleBarrier),
             Setting::PublicRead(public) => public < Public::Listed && map.fences_rights(),
+            Setting::Encryption(_) | Setting::KeyDepth(_) => true,
             Setting::Cors(_) | Setting::Tags(_) | Setting::Quota(_) => false,
         };
         if needs_barrier { self.barrier(id).await } else { Ok(()) }
@@ -96,6 +97,12 @@ impl Coordinator {
         let map = self.current_map().await?;
         self.enforce(map.settings_fenced_by(crate::Registers::bucket_in(&map, id)?)).await?;
         Ok(map)
+    }
+
+    /// The latest map, once no write that begins from now on goes by earlier keys for encryption.
+    pub async fn keys_in_force(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
+        let map = self.current_map().await?;
+        self.enforce(map.fenced_at()).await.map(|()| map)
     }
 
     /// Sets one thing that a key may do, and gives a map that has that.

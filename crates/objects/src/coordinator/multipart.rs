@@ -80,7 +80,7 @@ impl Coordinator {
     pub(super) async fn write_part(
         self: &Arc<Self>,
         part: &Key,
-        etag: [u8; 16],
+        Attributes { etag, overhead_bytes, .. }: Attributes,
         metadata: Bytes,
         body: Source,
         size_bytes: u64,
@@ -97,7 +97,7 @@ impl Coordinator {
         }
         self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
 
-        let attributes = Attributes { etag, ..Attributes::default() };
+        let attributes = Attributes { etag, overhead_bytes, ..Attributes::default() };
         let info = self.write_object(part, attributes, metadata, body, size_bytes).await?;
         self.settle_endings(&upload, turn.as_ref()).await.map_err(once_sent)?;
         if self.stat(&upload, false).await.map_err(once_sent)?.is_none() {

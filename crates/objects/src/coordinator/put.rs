@@ -52,6 +52,7 @@ pub struct Put {
     promise: Option<Promise>,
     lock: ObjectLock,
     parts: u16,
+    overhead_bytes: u64,
     copy: Option<Arc<RunningCopy>>,
 }
 
@@ -137,6 +138,7 @@ impl Put {
             promise: coordinator.node.expect_body(size_bytes),
             lock: ObjectLock::default(),
             parts: 0,
+            overhead_bytes: 0,
             copy: None,
         }
     }
@@ -153,6 +155,12 @@ impl Put {
         Self { parts, ..self }
     }
 
+    /// For a body of which so much is [framing](Attributes::overhead_bytes). It needs the fourth level.
+    #[must_use]
+    pub fn with_overhead(self, overhead_bytes: u64) -> Self {
+        Self { overhead_bytes, ..self }
+    }
+
     /// Says that the body is another object's, and so is sure to come. Fails if it will not fit beside
     /// the copies that this node has under way.
     pub async fn announce_copy(&mut self) -> Result<(), Error> {
@@ -164,7 +172,8 @@ impl Put {
     }
 
     fn undated(&self, etag: [u8; 16]) -> Attributes {
-        Attributes { etag, parts: self.parts, extension: self.lock.into(), ..Attributes::default() }
+        let &Self { parts, overhead_bytes, lock, .. } = self;
+        Attributes { etag, parts, overhead_bytes, extension: lock.into(), ..Attributes::default() }
     }
 
     /// Takes the next bytes of the body, and waits while the replicas are too far behind.
@@ -292,7 +301,7 @@ impl Put {
     ) -> Result<ObjectInfo, Error> {
         let _waiting = self.waits();
         let (key, body) = self.finish(0).await?;
-        let undated = self.undated(etag);
+        let (undated, body) = (self.undated(etag), (body, self.size_bytes));
         self.confine(self.coordinator.replace_with_copy(&key, source, undated, body, metadata))
             .await
     }
@@ -337,11 +346,11 @@ impl Put {
         let _waiting = self.waits();
         let (key, body) = self.finish(metadata.len()).await?;
         let Self { coordinator, size_bytes, .. } = &self;
+        let undated = self.undated(etag);
         if Kind::Part.is_kind_of(&key) {
-            let write = coordinator.write_part(&key, etag, metadata, body, *size_bytes);
+            let write = coordinator.write_part(&key, undated, metadata, body, *size_bytes);
             return self.confine(Box::pin(write)).await;
         }
-        let undated = self.undated(etag);
         self.confine(coordinator.write_object(&key, undated, metadata, body, *size_bytes)).await
     }
 }

@@ -77,14 +77,14 @@ impl Coordinator {
             .is_some_and(|now| now.version > version && now.version.epoch >= epoch.0)
     }
 
-    /// Writes `body`, which is a copy of the bytes of `source`, if `key` still has those. It asks
-    /// for the same bytes and not for the same version, or changes of tags could starve it.
+    /// Writes `body`, which is a copy of `source` and may be framed otherwise, if `key` still has
+    /// that. It asks for the same bytes and not for the same version, or changes of tags could starve it.
     pub(super) async fn replace_with_copy(
         self: &Arc<Self>,
         key: &Key,
         source: &ObjectInfo,
         undated: Attributes,
-        body: Source,
+        (body, size_bytes): (Source, u64),
         metadata: impl FnOnce(Description) -> Option<Bytes>,
     ) -> Result<ObjectInfo, Error> {
         let mut proposer = Proposer::prepare_to_check(self, key).await?;
@@ -109,8 +109,13 @@ impl Coordinator {
         let attributes = self
             .attributes_of_claim(key, version_id, undated, proposer.dating(Some(&info)))
             .await?;
-        propose(proposer, ObjectInfo { version, attributes, version_id, ..info }, metadata, body)
-            .await
+        propose(
+            proposer,
+            ObjectInfo { version, size_bytes, attributes, version_id },
+            metadata,
+            body,
+        )
+        .await
     }
 
     /// Like [`get`](Self::get), with the object's [`Description::tags_apart`].

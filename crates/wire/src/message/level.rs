@@ -78,6 +78,7 @@ impl Content {
     fn level(&self) -> Level {
         match self {
             Self::Tombstone => Level::FIRST,
+            Self::Object { attributes, .. } if attributes.overhead_bytes > 0 => Level::FOURTH,
             Self::Object { body, .. } => body.level(),
         }
     }

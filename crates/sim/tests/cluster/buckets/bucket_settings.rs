@@ -1,8 +1,10 @@
 //! A map that has gone back revives no setting that was withdrawn, and loses none that is kept.
 
+use std::fmt::Debug;
+
 use bytes::Bytes;
 use cairn_cluster::key;
-use cairn_map::{BucketId, Map, NodeId, Rule, Setting, Settings, Terms, Topic};
+use cairn_map::{BucketId, Change, ClusterKey, Map, NodeId, Rule, Setting, Settings, Terms, Topic};
 use cairn_sim::Violation;
 use cairn_sim::cluster::{Crash, until_nothing};
 use cairn_store::{Key, Version};
@@ -37,11 +39,19 @@ async fn set(stage: &Stage, bucket: BucketId, setting: Setting) {
     made.await.expect("it runs").expect("all is well");
 }
 
-/// Asks READER until it answers. Its very first answer must be right.
 async fn expect(stage: &Stage, expected: Settings) -> Played {
+    expect_in_map(stage, expected, |map| Some(map.bucket_named(NAME)?.settings.clone())).await
+}
+
+/// Asks READER until it answers. Its very first answer must be right.
+async fn expect_in_map<T: PartialEq + Debug + Send + 'static>(
+    stage: &Stage,
+    expected: T,
+    find: fn(&Map) -> Option<T>,
+) -> Played {
     let mut found = None;
     until_nothing(async || {
-        let find = |map: &Map| map.bucket_named(NAME).map(|it| it.settings.clone()).ok_or(());
+        let find = move |map: &Map| find(map).ok_or(());
         let reader = stage.machine(READER);
         let answer = reader.perform(async move |host| host.coordinator().look_up(find).await).await;
         found = answer.and_then(Result::ok);
@@ -132,6 +142,49 @@ fn a_restored_registry_has_the_last_policy_and_that_only_forbids() {
             found => Err(Violation(format!("the cluster went back on a policy: {found:?}"))),
         }
     });
+}
+
+#[test]
+fn a_restored_registry_has_the_last_settings_of_encryption() {
+    holds_thanks_to(Rule::Catalogs, async |stage| {
+        let later = Settings { encryption: "on".into(), key_depth: 2, ..Settings::default() };
+        restore_after_setting(stage, later.clone(), later).await
+    });
+}
+
+/// Adds a key, and wraps all with `master`. Gives them as they then are.
+async fn rotate(stage: &Stage, id: u64, master: &'static str) -> Vec<ClusterKey> {
+    let writer = stage.machine(WRITER);
+    let made = writer.perform(async move |host| {
+        let map = host.coordinator().current_map().await?;
+        let (now, wrapped) = (map.epoch(), master.into());
+        let new = ClusterKey { id, made_at: now, wrapped_at: now, wrapped };
+        let anew = |it: &ClusterKey| ClusterKey { id: it.id, made_at: it.made_at, ..new.clone() };
+        let keys = Vec::from_iter(map.cluster_keys().chain([&new]).map(anew));
+        host.coordinator().change(Change::KeepKeys(keys.clone())).await.map(|_| keys)
+    });
+    made.await.expect("it runs").expect("all is well")
+}
+
+/// C has only the first key, under a master that is gone. The power fails right after the rotation.
+#[test]
+fn a_map_that_has_gone_back_gets_every_cluster_key_as_it_was_last_wrapped() {
+    for is_rebuilt in [false, true] {
+        holds_thanks_to(Rule::Catalogs, async move |stage| {
+            let backup = Backup::of(&stage).await;
+            rotate(&stage, 1, "old").await;
+            stage.let_reports_pass().await;
+            stage.machine(C).crash(Crash::Power);
+            let keys = rotate(&stage, 2, "new").await;
+            if is_rebuilt {
+                backup.rebuild(&stage).await?;
+            } else {
+                backup.restore(&stage);
+                stage.machines().iter().for_each(|machine| machine.start());
+            }
+            expect_in_map(&stage, keys, |map| Some(map.cluster_keys().cloned().collect())).await
+        });
+    }
 }
 
 #[test]

@@ -173,7 +173,7 @@ impl<'a> Search<'a> {
     /// Whether some rule will expire it, while another may expire a newer version sooner.
     fn may_be_overtaken(&self, name: &Name, version: &ObjectInfo) -> bool {
         let mut rivals = self.rivals.iter().filter(|it| has_prefix(&name.null, it));
-        rivals.clone().nth(1).is_some() && rivals.any(|it| it.admits_size(version.size_bytes))
+        rivals.clone().nth(1).is_some() && rivals.any(|it| it.admits_size(version.content_bytes()))
     }
 
     /// Judges it by the time that is noted for it. If that makes it due, it begins a proposal of its own.
@@ -240,7 +240,7 @@ impl<'a> Search<'a> {
     ) -> Option<Arc<LifecycleRule>> {
         let now = self.now;
         let is_due = |it: &LifecycleRule| {
-            it.filter.admits_size(version.size_bytes)
+            it.filter.admits_size(version.content_bytes())
                 && due_ms(it).is_some_and(|it| now.has_reached(it))
         };
         let first = name.rules.iter().find(|it| is_due(it))?;
