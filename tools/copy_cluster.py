@@ -29,12 +29,14 @@ from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 
 Client = Any
-STORED_HEADERS = ("content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires", "x-amz-meta-")
+ENCRYPTION = "x-amz-server-side-encryption"
+STORED_HEADERS = ("content-type", "cache-control", "content-disposition", "content-encoding", "content-language", "expires", "x-amz-meta-", ENCRYPTION)
 ALGORITHMS = ("CRC32", "CRC32C", "CRC64NVME", "SHA1", "SHA256")
 UNCOPIED_SETTINGS = {
     "versioning": ("get_bucket_versioning", "Status"),
     "lifecycle rules": ("get_bucket_lifecycle_configuration", "Rules"),
     "the bucket's tags": ("get_bucket_tagging", "TagSet"),
+    "default encryption": ("get_bucket_encryption", "ServerSideEncryptionConfiguration"),
 }
 MAX_METADATA_BYTES = 2048
 # A longer body waits in a temporary file, so that its request can be sent again.
@@ -131,6 +133,9 @@ def is_copy_of(copy: Description | None, original: Description | None) -> bool:
     if copy and original and not original.checksum and "ChecksumCRC64NVME" in copy.checksum:
         # Cairn gives this checksum to a put that brings none.
         copy = replace(copy, checksum={})
+    if copy and original and ENCRYPTION not in original.headers:
+        # The new bucket may encrypt by default.
+        copy = replace(copy, headers={name: text for name, text in copy.headers.items() if name != ENCRYPTION})
     return copy == original
 
 

@@ -11,9 +11,10 @@ use cairn_net::{Credentials, Secret};
 use rand::distr::{Alphanumeric, SampleString};
 use serde::de::DeserializeOwned;
 
-/// The names of the two files, in a folder that `dev` or `setup` made.
+/// The names of the files, in a folder that `dev` or `setup` made.
 pub const SECRET_FILE: &str = "cluster.secret";
 pub const TOKEN_FILE: &str = "admin.token";
+pub const MASTER_KEY_FILE: &str = "master.key";
 
 const MIN_TOKEN_CHARS: usize = 16;
 
@@ -35,11 +36,13 @@ pub fn new_access_key(name: &str) -> AccessKey {
     }
 }
 
-/// Makes whichever of the cluster's secret and the admin token `folder` lacks.
+/// Makes whichever of the cluster's secret, the admin token and the master key `folder` lacks.
 pub fn provide(folder: &Path) -> Result<()> {
-    for (name, secret) in
-        [(SECRET_FILE, Secret::generate().to_hex()), (TOKEN_FILE, random_text(40))]
-    {
+    for (name, secret) in [
+        (SECRET_FILE, Secret::generate().to_hex()),
+        (TOKEN_FILE, random_text(40)),
+        (MASTER_KEY_FILE, cairn_cipher::Key::generate().to_hex().to_string()),
+    ] {
         if !folder.join(name).exists() {
             write_private(&folder.join(name), format!("{secret}\n"))?;
         }

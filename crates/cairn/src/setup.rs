@@ -255,7 +255,10 @@ fn say_what_is_next(out: &Path, is_new: bool, added: &[&str], changed: &Changes)
     let copy =
         format!("copy {out}/machines/NAME to its machine, with `cp -a`, `scp -rp` or `rsync -a`");
     match is_new {
-        true => println!("The cluster is founded. The first access key is in {out}/cluster.json."),
+        true => println!(
+            "The cluster is founded. The first access key is in {out}/cluster.json.\n\
+             Keep a copy of {out}/nodes/master.key in a safe place: no encrypted object can be read without it."
+        ),
         false => println!(
             "The cluster exists. Only --set and --memory-snapshots change the nodes that it has; \
              other options are for new ones."

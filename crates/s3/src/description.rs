@@ -2,15 +2,21 @@
 //! the disk. The stored records are taken apart field by field, so a new field does not compile
 //! until it is carried too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_cluster::{Description, ObjectInfo, ObjectLock};
-use cairn_store::Attributes;
+use cairn_cipher::Framing;
+use cairn_cluster::{Coordinator, Description, ObjectInfo, ObjectLock};
+use cairn_map::{Bucket, CatalogEntry};
 use hyper::header::{HeaderName, HeaderValue};
+use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Algorithm, Checksum};
+use crate::encryption::{Asked, Envelope, Keys, Sealing, Writer};
+use crate::error::OrS3Error;
 use crate::metadata::{Annex, ObjectRecord, Record, StoredHeaders, is_stored};
 use crate::parts::Layout;
 use crate::tags::Tags;
@@ -20,7 +26,7 @@ use crate::text;
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ObjectDescription {
-    /// The length of its body.
+    /// The length of its content.
     pub size_bytes: u64,
     /// Without quotes.
     pub etag: String,
@@ -33,6 +39,35 @@ pub struct ObjectDescription {
     /// As in a [`Layout`].
     last_part_sizes: Vec<u64>,
     part_checksums: Vec<NamedChecksum>,
+    #[serde(default, skip_serializing_if = "Encryption::is_off")]
+    encryption: Encryption,
+}
+
+/// What it takes to read the bytes that go with a description, if they are ciphertext.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Encryption {
+    envelope: Option<Envelope>,
+    /// The one that the envelope names, under its master key.
+    cluster_key: Option<Bytes>,
+}
+
+impl Encryption {
+    fn is_off(&self) -> bool {
+        self.envelope.is_none()
+    }
+}
+
+/// A put of the bytes that go with a description, and what to commit it with.
+pub struct PutBack {
+    /// Takes those bytes.
+    pub writer: Writer,
+    /// The commit must be [confined](Sealing::confine) by it.
+    pub sealing: Sealing,
+    /// The digest in its ETag.
+    pub etag: [u8; 16],
+    /// Its record.
+    pub metadata: Bytes,
 }
 
 /// A header's value need not be UTF-8.
@@ -68,7 +103,7 @@ impl ObjectDescription {
         Description { metadata, tags_apart }: Description,
     ) -> Option<Self> {
         // The upload only lets a client repeat its completion.
-        let (ObjectRecord { headers, checksum, upload: _ }, Annex { tags, layout }) =
+        let (ObjectRecord { headers, checksum, upload: _, envelope }, Annex { tags, layout }) =
             ObjectRecord::decode_with_annex(&metadata).ok()?;
         let Layout { last_sizes, checksums } = layout;
         let headers = headers.0.into_iter().map(|(name, value)| {
@@ -77,7 +112,7 @@ impl ObjectDescription {
             Some((String::from_utf8(name.into()).ok()?, value))
         });
         Some(Self {
-            size_bytes: info.size_bytes,
+            size_bytes: info.content_bytes(),
             etag: text::etag(&info.attributes).value().into(),
             lock: info.lock(),
             headers: headers.collect::<Option<_>>()?,
@@ -85,11 +120,70 @@ impl ObjectDescription {
             checksum: checksum.map(NamedChecksum::of),
             last_part_sizes: last_sizes,
             part_checksums: checksums.into_iter().map(NamedChecksum::of).collect(),
+            encryption: Encryption { envelope, cluster_key: None },
         })
     }
 
-    /// The attributes, but for a date, and the metadata of such an object; or what is wrong with it.
-    pub fn into_stored(self) -> Result<(Attributes, Bytes), &'static str> {
+    /// Whether the bytes that go with it are ciphertext.
+    pub fn is_encrypted(&self) -> bool {
+        !self.encryption.is_off()
+    }
+
+    /// Adds the cluster key that it needs, if any, so that another cluster can take it. False if
+    /// `catalog` lacks that.
+    pub fn carry_key_from(&mut self, catalog: &BTreeSet<CatalogEntry>) -> bool {
+        let Some(id) = self.encryption.envelope.and_then(|it| it.cluster_key()) else {
+            return true;
+        };
+        self.encryption.cluster_key = catalog.iter().rev().find_map(|entry| match entry {
+            CatalogEntry::Key(key) if key.id == id => Some(key.wrapped.clone()),
+            _ => None,
+        });
+        self.encryption.cluster_key.is_some()
+    }
+
+    /// Begins to write such an object as `name`. Ciphertext is stored as it is, with its key wrapped
+    /// anew, and only if this cluster can open that. Plaintext follows the bucket's default.
+    pub async fn put_back(
+        self,
+        coordinator: &Arc<Coordinator>,
+        keys: &Keys,
+        bucket: &Bucket,
+        name: &str,
+    ) -> S3Result<PutBack> {
+        let (size_bytes, lock, encryption) = (self.size_bytes, self.lock, self.encryption.clone());
+        let malformed = |why| s3_error!(InvalidArgument, "{why}");
+        let (etag, parts, mut record, annex) = self.into_stored().map_err(malformed)?;
+        let sizes = annex.layout.sizes(parts, size_bytes).filter(|_| size_bytes <= i64::MAX as u64);
+        let sizes = sizes.ok_or_else(|| malformed("the parts do not add up to the size"))?;
+        let begin = |bytes| coordinator.put(bucket, name, bytes).with_lock(lock).with_parts(parts);
+        let (writer, sealing) = match encryption.envelope {
+            None => {
+                let sealing = keys.sealing(bucket, name, Asked::Nothing).await?;
+                record.envelope = sealing.envelope();
+                (
+                    sealing.writer(&sizes, |bytes| ready(Ok(begin(bytes)))).await.or_s3_error()?,
+                    sealing,
+                )
+            }
+            Some(envelope) => {
+                let (envelope, sealing) =
+                    keys.adopt(bucket, name, envelope, encryption.cluster_key.as_deref()).await?;
+                record.envelope = Some(envelope);
+                let overhead_bytes = Framing::new(sizes).overhead_bytes();
+                (
+                    Writer::verbatim(
+                        begin(size_bytes + overhead_bytes).with_overhead(overhead_bytes),
+                    ),
+                    sealing,
+                )
+            }
+        };
+        Ok(PutBack { writer, sealing, etag, metadata: record.encode_with_annex(&annex) })
+    }
+
+    /// The digest and the count of parts in its ETag, and its metadata; or what is wrong with it.
+    fn into_stored(self) -> Result<([u8; 16], u16, ObjectRecord, Annex), &'static str> {
         let (digest, parts) = self.etag.split_once('-').unwrap_or((&self.etag, "0"));
         let (etag, parts) = text::parse_hex(digest.as_bytes())
             .zip(parts.parse().ok())
@@ -113,9 +207,6 @@ impl ObjectDescription {
                 checksums: checksums.collect::<Result<_, _>>()?,
             },
         };
-        Ok((
-            Attributes { etag, parts, extension: self.lock.into(), ..Attributes::default() },
-            ObjectRecord { headers, checksum, upload: None }.encode_with_annex(&annex),
-        ))
+        Ok((etag, parts, ObjectRecord { headers, checksum, ..ObjectRecord::default() }, annex))
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A record is one byte that names its format, then a `postcard` struct. An empty record means
 //! the default, so an object that has no headers and no checksum pays nothing. An [`Annex`] may
-//! follow, which a plain get decodes only for its tags.
+//! follow, which a plain get decodes only for its tags. The record of something encrypted comes after
+//! another first byte and an [`Envelope`], so that no earlier release takes ciphertext for content.
 
 use std::borrow::Cow;
 
@@ -14,10 +15,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Checksum, Scheme};
+use crate::encryption::Envelope;
 use crate::parts::Layout;
 use crate::tags::Tags;
 
 const FORMAT: u8 = 1;
+const ENCRYPTED: u8 = 2;
 
 /// Follows an annex that has tags, and says that they are the object's own. Without it, an earlier
 /// release may have changed them and kept the new ones apart.
@@ -55,6 +58,8 @@ pub struct ObjectRecord {
     /// A fingerprint of the completion that made this object, so that repeating it can succeed
     /// again. Earlier releases stored the upload's id.
     pub upload: Option<u128>,
+    #[serde(skip)]
+    pub envelope: Option<Envelope>,
 }
 
 impl ObjectRecord {
@@ -66,12 +71,18 @@ impl ObjectRecord {
     }
 }
 
-/// The metadata of an object that has this content type and nothing else, for those who put one
-/// without coming through the front door.
-pub fn of_content_type(content_type: &HeaderValue) -> Bytes {
-    let mut headers = HeaderMap::from_iter([(header::CONTENT_TYPE, content_type.clone())]);
+/// The metadata of an object that has no more than these, for those who put one without coming
+/// through the front door.
+pub fn plain_metadata(content_type: Option<&HeaderValue>, envelope: Option<Envelope>) -> Bytes {
+    let mut headers =
+        HeaderMap::from_iter(content_type.map(|it| (header::CONTENT_TYPE, it.clone())));
     let headers = StoredHeaders::take(&mut headers).unwrap_or_default();
-    ObjectRecord { headers, ..ObjectRecord::default() }.encode()
+    ObjectRecord { headers, envelope, ..ObjectRecord::default() }.encode()
+}
+
+/// Whether a record is that of something encrypted.
+pub fn has_envelope(bytes: &[u8]) -> bool {
+    bytes.first() == Some(&ENCRYPTED)
 }
 
 /// Beside an upload in progress.
@@ -79,6 +90,8 @@ pub fn of_content_type(content_type: &HeaderValue) -> Bytes {
 pub struct UploadRecord {
     pub headers: StoredHeaders,
     pub scheme: Option<Scheme>,
+    #[serde(skip)]
+    pub envelope: Option<Envelope>,
 }
 
 /// Beside a part. It repeats the ETag, because a part may be replaced between two reads.
@@ -106,12 +119,22 @@ impl Annex {
 
 /// The encoding that all records share.
 pub trait Record: Default + PartialEq + Serialize + DeserializeOwned {
+    /// Its envelope, if it has one.
+    fn envelope(&self) -> Option<Envelope> {
+        None
+    }
+
+    /// `None` if records of its kind have no envelope.
+    fn with_envelope(self, _: Envelope) -> Option<Self> {
+        None
+    }
+
     /// The bytes to store.
     fn encode(&self) -> Bytes {
         if *self == Self::default() {
             return Bytes::new();
         }
-        postcard::to_extend(self, vec![FORMAT]).expect("a vector has room").into()
+        postcard::to_extend(self, head(self.envelope())).expect("a vector has room").into()
     }
 
     /// The same, followed by `annex`.
@@ -120,7 +143,7 @@ pub trait Record: Default + PartialEq + Serialize + DeserializeOwned {
             return self.encode();
         }
         let mut bytes =
-            postcard::to_extend(&(self, annex), vec![FORMAT]).expect("a vector has room");
+            postcard::to_extend(&(self, annex), head(self.envelope())).expect("a vector has room");
         bytes.extend((annex.tags.count() > 0).then_some(TAGS_ARE_CURRENT));
         bytes.into()
     }
@@ -141,17 +164,46 @@ pub trait Record: Default + PartialEq + Serialize + DeserializeOwned {
 
 impl Record for Tags {}
 
+/// What comes before a record.
+fn head(envelope: Option<Envelope>) -> Vec<u8> {
+    let before = |it| postcard::to_extend(&it, vec![ENCRYPTED]).expect("a vector has room");
+    envelope.map_or_else(|| vec![FORMAT], before)
+}
+
 /// A record, and the bytes after it.
 fn split<R: Record>(bytes: &[u8]) -> S3Result<(R, &[u8])> {
     match bytes {
         [] => Ok((R::default(), bytes)),
         [FORMAT, rest @ ..] => postcard::take_from_bytes(rest).map_err(|_| unreadable()),
+        [ENCRYPTED, rest @ ..] => {
+            let ((envelope, record), rest) =
+                postcard::take_from_bytes(rest).map_err(|_| unreadable())?;
+            Ok((R::with_envelope(record, envelope).ok_or_else(unreadable)?, rest))
+        }
         _ => Err(unreadable()),
     }
 }
 
-impl Record for ObjectRecord {}
-impl Record for UploadRecord {}
+impl Record for ObjectRecord {
+    fn envelope(&self) -> Option<Envelope> {
+        self.envelope
+    }
+
+    fn with_envelope(self, envelope: Envelope) -> Option<Self> {
+        Some(Self { envelope: Some(envelope), ..self })
+    }
+}
+
+impl Record for UploadRecord {
+    fn envelope(&self) -> Option<Envelope> {
+        self.envelope
+    }
+
+    fn with_envelope(self, envelope: Envelope) -> Option<Self> {
+        Some(Self { envelope: Some(envelope), ..self })
+    }
+}
+
 impl Record for PartRecord {}
 
 fn unreadable() -> S3Error {
@@ -255,6 +307,7 @@ mod tests {
             headers: StoredHeaders::take(&mut headers).unwrap(),
             checksum: Some(Checksum::parse(Algorithm::Crc32c, "AQIDBA==-7").unwrap()),
             upload: Some(9),
+            envelope: None,
         };
         let stored =
             b"\x01\x01\x10content-encoding\x04gzip\x01\x01\x04\x01\x02\x03\x04\x07\x01\x09";
@@ -281,6 +334,6 @@ mod tests {
 
     #[test]
     fn a_newer_format_is_an_error_and_not_an_object_without_headers() {
-        assert!(ObjectRecord::decode(&[FORMAT + 1, 0, 0, 0]).is_err());
+        assert!(ObjectRecord::decode(&[ENCRYPTED + 1, 0, 0, 0]).is_err());
     }
 }

@@ -46,13 +46,26 @@ impl Layout {
         !self.checksums.is_empty()
     }
 
+    /// The size of each of `count` parts, if they add up to `size_bytes`. What was put whole, or is from
+    /// before sizes were kept, counts as one.
+    pub fn sizes(&self, count: u16, size_bytes: u64) -> Option<Vec<u64>> {
+        let Some(&first) = self.last_sizes.first() else { return Some(vec![size_bytes]) };
+        let sizes = Vec::from_iter(Self::repeated(first, self.last_sizes.clone(), count));
+        let sum = sizes.iter().try_fold(0_u64, |sum, &it| sum.checked_add(it));
+        (sum == Some(size_bytes)).then_some(sizes)
+    }
+
+    fn repeated(first: u64, last_sizes: Vec<u64>, count: u16) -> impl Iterator<Item = u64> {
+        let alike = usize::from(count).saturating_sub(last_sizes.len());
+        std::iter::repeat_n(first, alike).chain(last_sizes)
+    }
+
     /// The parts in order, given how many the object's ETag says that there are.
     pub fn parts(self, count: u16) -> S3Result<impl Iterator<Item = Part>> {
         let &first = self.last_sizes.first().ok_or_else(|| {
             s3_error!(NotImplemented, "this object is from before the sizes of parts were kept")
         })?;
-        let alike = usize::from(count).saturating_sub(self.last_sizes.len());
-        let sizes = std::iter::repeat_n(first, alike).chain(self.last_sizes);
+        let sizes = Self::repeated(first, self.last_sizes, count);
         let (mut checksums, mut end) = (self.checksums.into_iter(), 0);
         Ok(sizes.map(move |size_bytes| {
             end += size_bytes;

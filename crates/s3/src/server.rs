@@ -11,6 +11,7 @@ use hyper::header::{CONNECTION, HeaderValue};
 use hyper::{Request, Response};
 use prometheus_client::registry::Registry;
 
+use crate::encryption::Keys;
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
 use crate::{AccessLog, Clients, Config, Connection, Handler, Hosts, Limits, Listener};
@@ -18,6 +19,7 @@ use crate::{AccessLog, Clients, Config, Connection, Handler, Hosts, Limits, List
 /// Serves S3 for one node.
 pub struct Server {
     coordinator: Arc<Coordinator>,
+    keys: Arc<Keys>,
     config: Config,
     metrics: Arc<Metrics>,
     clients: Arc<Clients>,
@@ -30,6 +32,7 @@ impl Server {
     /// Prepares to serve through `node`, and adds its metrics to `registry`.
     pub fn new(
         coordinator: Arc<Coordinator>,
+        keys: Arc<Keys>,
         config: &Config,
         limits: Limits,
         access_log: Option<AccessLog>,
@@ -37,6 +40,7 @@ impl Server {
     ) -> Self {
         Self {
             coordinator,
+            keys,
             config: config.clone(),
             metrics: Arc::new(Metrics::register(registry)),
             clients: Clients::new("s3", limits, registry),
@@ -59,9 +63,17 @@ impl Server {
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
     /// grace. Stop the node only after this returns.
     pub async fn serve(self, listener: Listener, stop: impl Future<Output = ()>) {
-        let Self { coordinator, config, metrics, clients, access_log, stop_notice, hosts } = self;
-        let frontend =
-            Frontend::new(coordinator, &config, listener.tls.is_some(), hosts, metrics, access_log);
+        let Self { coordinator, keys, config, metrics, clients, access_log, stop_notice, hosts } =
+            self;
+        let frontend = Frontend::new(
+            coordinator,
+            keys,
+            &config,
+            listener.tls.is_some(),
+            hosts,
+            metrics,
+            access_log,
+        );
         let handler = Arc::new(Stoppable { frontend, is_stopping: AtomicBool::new(false) });
         let stop = async {
             stop.await;

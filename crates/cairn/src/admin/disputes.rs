@@ -106,6 +106,11 @@ async fn page(daemon: &Daemon, Search { disk, start, only, verdict }: Search) ->
                 .is_none_or(|(bucket, start)| name.bucket == bucket && name.key.starts_with(start))
         {
             visits.push(async move {
+                if matches!(verdict, Some(Verdict::Delete)) && cairn_s3::encryption::is_home_of_keys(&name.bucket) {
+                    let why = "objects may need this key of a folder; keep it, and erase the folder \
+                               again if you had";
+                    return Some((name, Some(why.into())));
+                }
                 match carry_out(coordinator, &register, verdict).await {
                     Ok(was_disputed) => was_disputed.then_some((name, None)),
                     Err(error) => Some((name, Some(error.to_string()))),

@@ -6,6 +6,7 @@ pub mod api;
 mod commands;
 mod console;
 pub mod disputes;
+pub mod encryption;
 pub mod hosts;
 mod maintenance;
 mod memory_snapshots;
@@ -83,6 +84,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .merge(settings::routes())
         .merge(time::routes())
         .merge(disputes::routes())
+        .merge(encryption::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .layer(from_fn_with_state(guard.clone(), token::check));

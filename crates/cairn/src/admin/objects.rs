@@ -3,6 +3,7 @@
 //! Objects are other people's bytes, and this port holds the admin token. So whatever an object
 //! says that it is, it leaves here as an opaque attachment.
 
+use std::future::ready;
 use std::sync::Arc;
 
 use axum::body::Body;
@@ -12,10 +13,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
 use axum::{Extension, Json, Router};
 use bytes::Bytes;
-use cairn_cluster::{
-    Address, ByteRange, Coordinator, Error, ListQuery, ListedVersion, Put, Sender,
-};
+use cairn_cluster::{Address, ByteRange, Coordinator, Error, ListQuery, ListedVersion, Sender};
 use cairn_map::{Bucket, Versioning};
+use cairn_s3::encryption::{Asked, Object, Writer, is_home_of_keys};
 use futures::{Stream, StreamExt};
 use md5::{Digest, Md5};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::api::{ObjectName, VersionName};
+use super::encryption::refused_by_s3;
 use super::tickets::{Ticket, Tickets};
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
@@ -91,6 +92,17 @@ fn address<'a>(name: &'a str, version: Option<&str>) -> Answer<Address<'a>> {
     Ok(Address { name, version_id: version.map(str::parse).transpose().map_err(refused)? })
 }
 
+/// One that is not the home of the folders' keys.
+pub(super) async fn clients_bucket(
+    coordinator: &Arc<Coordinator>,
+    name: &str,
+) -> Answer<Arc<Bucket>> {
+    match is_home_of_keys(name) {
+        true => Err(refused(Error::NoSuchBucket)),
+        false => coordinator.bucket(name).await.map_err(refused),
+    }
+}
+
 pub(super) fn refused(error: Error) -> (StatusCode, String) {
     let status = match error {
         Error::NoSuchBucket
@@ -117,13 +129,13 @@ async fn list(
     Extension(tickets): Extension<Tickets>,
 ) -> Answer<Json<Contents>> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = coordinator.bucket(&folder.bucket).await.map_err(refused)?;
+    let bucket = clients_bucket(coordinator, &folder.bucket).await?;
     let (prefix, after, delimiter) = (folder.prefix, folder.after, Some("/".into()));
     let query = ListQuery { prefix, after, delimiter, limit: PAGE_ENTRIES, possibly_stale: false };
     let page = coordinator.list(&bucket, &query).await.map_err(refused)?;
     let objects = page.entries.into_iter().map(|(key, info)| Listed {
         link: tickets.link(&bucket, key.as_str().into()),
-        size_bytes: info.size_bytes,
+        size_bytes: info.content_bytes(),
         modified_ms: info.attributes.modified_ms,
         key,
     });
@@ -145,11 +157,11 @@ async fn list(
 
 async fn versions(State(daemon): Shared, Query(name): Query<VersionName>) -> Answer<Json<History>> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
+    let bucket = clients_bucket(coordinator, &name.bucket).await?;
     let (listed, next) = versions_of(coordinator, &bucket, &name).await?;
     let versions = listed.into_iter().map(|ListedVersion { info, is_latest }| Version {
         version: info.version_id.to_string(),
-        size_bytes: info.size_bytes,
+        size_bytes: info.content_bytes(),
         modified_ms: info.attributes.modified_ms,
         is_marker: info.is_marker(),
         is_latest,
@@ -181,7 +193,7 @@ async fn link(
     Extension(tickets): Extension<Tickets>,
 ) -> Answer<Json<String>> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
+    let bucket = clients_bucket(coordinator, &name.bucket).await?;
     let address = address(&name.key, name.version.as_deref())?;
     match coordinator.get_ignoring_tags(&bucket, address, ByteRange::Nothing.into()).await {
         // It is there to be replaced, and the download will say why it cannot be read.
@@ -203,7 +215,7 @@ async fn delete(
     Query(promise): Query<Promise>,
 ) -> Answer<()> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
+    let bucket = clients_bucket(coordinator, &name.bucket).await?;
     tracing::info!(?name, "an operator deletes an object");
     let delete = coordinator.delete(&bucket, &name.key);
     write(coordinator, &bucket, promise.keep_versions, delete).await.map(drop)
@@ -236,7 +248,7 @@ pub(super) async fn receive(
     daemon: &Daemon,
     bucket: &Bucket,
     mut pieces: impl Stream<Item = Result<Bytes, axum::Error>> + Unpin,
-    put: &mut Put,
+    put: &mut Writer,
     mut digest: impl FnMut(&[u8]),
 ) -> Answer<()> {
     if bucket.has_reached_quota() {
@@ -266,26 +278,31 @@ async fn upload(
     body: Body,
 ) -> Answer<()> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = coordinator.bucket(&name.bucket).await.map_err(refused)?;
+    let bucket = clients_bucket(coordinator, &name.bucket).await?;
     let size_bytes =
         headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
     let size_bytes =
         size_bytes.ok_or((StatusCode::LENGTH_REQUIRED, "say how long it is\n".into()))?;
-    let (mut put, mut digest) = (coordinator.put(&bucket, &name.key, size_bytes), Md5::new());
+    let keys = daemon.keys().map_err(unavailable)?;
+    let sealing = keys.sealing(&bucket, &name.key, Asked::Nothing).await.map_err(refused_by_s3)?;
+    let begin = |size_bytes| ready(Ok(coordinator.put(&bucket, &name.key, size_bytes)));
+    let (mut put, mut digest) =
+        (sealing.writer(&[size_bytes], begin).await.map_err(refused)?, Md5::new());
     receive(&daemon, &bucket, body.into_data_stream(), &mut put, |it| digest.update(it)).await?;
-    let metadata =
-        headers.get(header::CONTENT_TYPE).map(cairn_s3::of_content_type).unwrap_or_default();
+    let put = put.finish().await.map_err(refused)?;
+    sealing.confirm(keys).await.map_err(refused_by_s3)?;
+    let metadata = cairn_s3::plain_metadata(headers.get(header::CONTENT_TYPE), sealing.envelope());
     let etag = digest.finalize().into();
     let written = match headers.contains_key(header::IF_NONE_MATCH) {
-        true => put.commit_if(etag, metadata, &|present| present.is_none()).await,
-        false => put.commit(etag, metadata).await,
+        true => sealing.confine(put.commit_if(etag, metadata, &|present| present.is_none())).await,
+        false => sealing.confine(put.commit(etag, metadata)).await,
     };
     written.map(drop).map_err(refused)
 }
 
 async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = coordinator.bucket(&ticket.bucket).await.map_err(refused)?;
+    let bucket = clients_bucket(coordinator, &ticket.bucket).await?;
     if bucket.id.0 != ticket.bucket_id {
         return Err(refused(Error::NoSuchBucket));
     }
@@ -294,12 +311,18 @@ async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
         .get_ignoring_tags(&bucket, address, ByteRange::ALL.into())
         .await
         .map_err(refused)?;
+    let object = Object::of_whole(object).map_err(refused_by_s3)?;
+    if object.envelope().is_some_and(|it| it.is_customers()) {
+        let why = "this object is encrypted with a key that only its client has\n";
+        return Err((StatusCode::FORBIDDEN, why.into()));
+    }
     let file_name =
         utf8_percent_encode(ticket.key.rsplit('/').next().unwrap_or_default(), NON_ALPHANUMERIC);
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream".into()),
-        (header::CONTENT_LENGTH, object.info.size_bytes.to_string()),
+        (header::CONTENT_LENGTH, object.info.content_bytes().to_string()),
         (header::CONTENT_DISPOSITION, format!("attachment; filename*=UTF-8''{file_name}")),
     ];
-    Ok((headers, Body::from_stream(object.body.into_stream())).into_response())
+    let content = object.content(daemon.keys().map_err(unavailable)?, &Asked::Nothing).await;
+    Ok((headers, Body::from_stream(content.map_err(refused_by_s3)?.into_stream())).into_response())
 }

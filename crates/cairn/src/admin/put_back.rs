@@ -9,14 +9,15 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::{post, put};
 use axum::{Json, Router};
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use cairn_cluster::{Error, ObjectInfo, VersionId};
 use cairn_map::{BucketAccess, Setting, Versioning};
-use cairn_s3::ObjectDescription;
+use cairn_s3::{ObjectDescription, PutBack};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use super::objects::{next_piece, receive, refused, write};
+use super::encryption::refused_by_s3;
+use super::objects::{clients_bucket, next_piece, receive, refused, write};
 use super::parting::{Comparison, Page};
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
@@ -36,6 +37,8 @@ pub struct NewBucket {
     pub grouping_depth: u8,
     pub has_versions: bool,
     pub has_lock: bool,
+    pub encryption: Bytes,
+    pub key_depth: u8,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +75,16 @@ async fn create(State(daemon): Shared, Json(new): Json<NewBucket>) -> Answer<Jso
         return Err(bad(format_args!("S3 allows no bucket called {:?}", new.name)));
     }
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
+    let keys = daemon.keys().map_err(unavailable)?;
+    let mut settings = Vec::new();
+    if !new.encryption.is_empty() {
+        keys.prepare().await.map_err(refused_by_s3)?;
+        settings.push(Setting::Encryption(new.encryption));
+    }
+    if new.key_depth > 0 {
+        keys.prepare_folders().await.map_err(refused_by_s3)?;
+        settings.push(Setting::KeyDepth(new.key_depth));
+    }
     let access = BucketAccess { has_lock: new.has_lock, ..BucketAccess::default() };
     match coordinator.create_bucket(&new.name, new.grouping_depth, access).await {
         Err(Error::BucketExists) => return Ok(Json(None)),
@@ -79,7 +92,9 @@ async fn create(State(daemon): Shared, Json(new): Json<NewBucket>) -> Answer<Jso
     }
     let id = coordinator.bucket(&new.name).await.map_err(refused)?.id;
     if new.has_versions && !new.has_lock {
-        let setting = Setting::Versioning(Versioning::Enabled);
+        settings.push(Setting::Versioning(Versioning::Enabled));
+    }
+    for setting in settings {
         coordinator.configure(id, setting).await.map_err(refused)?;
     }
     Ok(Json(Some(id.0)))
@@ -93,7 +108,7 @@ async fn put_back(State(daemon): Shared, body: Body) -> Answer<Json<Option<Strin
     written.map(Json)
 }
 
-async fn write_from(daemon: &Daemon, pieces: &mut BodyDataStream) -> Answer<Option<String>> {
+async fn write_from(daemon: &Arc<Daemon>, pieces: &mut BodyDataStream) -> Answer<Option<String>> {
     let mut start = BytesMut::new();
     let line = loop {
         if let Some(end) = start.iter().position(|&byte| byte == b'\n') {
@@ -111,7 +126,7 @@ async fn write_from(daemon: &Daemon, pieces: &mut BodyDataStream) -> Answer<Opti
         return Err(bad("the key is empty"));
     }
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = coordinator.bucket(&bucket).await.map_err(refused)?;
+    let bucket = clients_bucket(coordinator, &bucket).await?;
     if bucket_id != bucket.id.0 {
         return Err(refused(Error::NoSuchBucket));
     }
@@ -122,20 +137,23 @@ async fn write_from(daemon: &Daemon, pieces: &mut BodyDataStream) -> Answer<Opti
         return Ok(deletion.marker.map(|it| it.to_string()));
     };
 
-    let (size_bytes, lock) = (description.size_bytes, description.lock);
-    if lock != Default::default() {
+    if description.lock != Default::default() {
         coordinator.require_bucket_lock(&bucket).await.map_err(bad)?;
     }
-    let (attributes, metadata) = description.into_stored().map_err(bad)?;
-    let mut put =
-        coordinator.put(&bucket, &key, size_bytes).with_lock(lock).with_parts(attributes.parts);
+    let keys = daemon.keys().map_err(unavailable)?;
+    let begun = description.put_back(coordinator, keys, &bucket, &key).await;
+    // Nothing has been written, which only such a status tells the command.
+    let PutBack { mut writer, sealing, etag, metadata } =
+        begun.map_err(|it| (StatusCode::BAD_REQUEST, refused_by_s3(it).1))?;
     let (bytes, mut digest) =
         (stream::iter([Ok(start.freeze())]).chain(pieces), digest::Context::new(&SHA256));
-    receive(daemon, &bucket, bytes, &mut put, |it| digest.update(it)).await?;
+    receive(daemon, &bucket, bytes, &mut writer, |it| digest.update(it)).await?;
     if hex::encode(digest.finish()) != sha256 {
         return Err(bad("its file has changed since it was exported"));
     }
-    let commit = put.commit_if_current(attributes.etag, metadata, &is_unchanged);
+    let put = writer.finish().await.map_err(refused)?;
+    sealing.confirm(keys).await.map_err(refused_by_s3)?;
+    let commit = sealing.confine(put.commit_if_current(etag, metadata, &is_unchanged));
     write(coordinator, &bucket, keep_versions, commit).await.map(|it| Some(order_of(&it)))
 }
 

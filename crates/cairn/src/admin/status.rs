@@ -12,6 +12,7 @@ use futures::{StreamExt, stream};
 use super::api::{
     DiskState, DiskStatus, Doubt, Location, NodeJobs, NodeStatus, Replica, Status, VersionName,
 };
+use super::encryption::clients_buckets;
 use super::{disputes, removed_buckets, service};
 use crate::daemon::{AdminCall, Daemon, LocalDisk};
 
@@ -23,7 +24,9 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     let map = daemon.host()?.node().map();
     let asked: Vec<_> =
         map.nodes().map(|node| node_status(daemon, &map, node, releases.get(&node.id))).collect();
-    let mut nodes: Vec<_> = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect().await;
+    let asked = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect();
+    let (mut nodes, keyless): (Vec<_>, _) = futures::join!(asked, daemon.master_key_warning(&map));
+    warnings.extend(keyless);
     nodes.sort_by_key(|node| shortest_first(&node.name));
     let leaving = nodes.iter().flat_map(|node| &node.disks).filter(|disk| {
         matches!(disk.state, DiskState::Draining | DiskState::GivenUp | DiskState::Lost)
@@ -65,8 +68,8 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         doubts: doubts(&map),
         nodes,
         hosts: map.hosts().map(String::from).collect(),
-        buckets: map.buckets().map(|bucket| bucket.name.clone()).collect(),
-        grouping_depths: (map.buckets().filter(|bucket| bucket.grouping_depth > 0))
+        buckets: clients_buckets(&map).map(|bucket| bucket.name.clone()).collect(),
+        grouping_depths: (clients_buckets(&map).filter(|bucket| bucket.grouping_depth > 0))
             .map(|bucket| (bucket.name.clone(), bucket.grouping_depth))
             .collect(),
         public_buckets: buckets_that_are(&[Public::Unlisted, Public::Listed]),

@@ -12,7 +12,7 @@ pub async fn report(daemon: &Daemon) -> Result<UsageReport> {
     let host = daemon.host()?;
     let usage = host.usage().await.context("this node is stopping")?;
     let map = host.node().map();
-    let buckets = map.buckets().filter_map(|bucket| {
+    let buckets = super::encryption::clients_buckets(&map).filter_map(|bucket| {
         let held = usage.buckets.get(&bucket.id)?;
         Some(BucketUsage {
             name: bucket.name.clone(),

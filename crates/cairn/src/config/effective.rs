@@ -21,6 +21,9 @@ pub async fn check(args: &CheckConfigArgs) -> Result<()> {
     config.check_against_this_machine()?;
     config.credentials()?;
     config.admin_token()?;
+    if config.master_key_command.is_some() || config.needed_master_key_file().is_some() {
+        config.read_master_keys().await?;
+    }
     config.tls.as_ref().map(|tls| tls.identity()).transpose()?;
     if config.registry.embedded.is_none() {
         config.registry.connect_to_etcd(None)?;
@@ -49,6 +52,8 @@ fn settings(config: &Config) -> Vec<(String, Option<Value>)> {
         ("state_dir", plain(&config.state_dir)),
         ("secret_file", plain(&config.secret_file)),
         ("admin_token_file", plain(&config.admin_token_file)),
+        ("master_key_file", plain(config.master_key_file())),
+        ("master_key_command", plain(&config.master_key_command)),
         ("disks", plain(&config.disks)),
         ("threads", plain(config.threads.or(std::thread::available_parallelism().ok()))),
         ("access_log_dir", plain(&config.access_log_dir)),

@@ -3,6 +3,7 @@
 mod certificate;
 mod draft;
 mod effective;
+mod master_keys;
 mod registry;
 mod text;
 mod tls;
@@ -26,6 +27,7 @@ use serde::Deserialize;
 pub use self::certificate::{Flaw, Names, validity};
 pub use self::draft::{Draft, Setting, revise};
 pub use self::effective::{CheckConfigArgs, check};
+pub use self::master_keys::COMMAND_TIMEOUT as KEY_COMMAND_TIMEOUT;
 pub use self::registry::RegistrySettings;
 pub use self::text::read_text;
 pub use self::tls::TlsSettings;
@@ -54,6 +56,10 @@ pub struct Config {
     pub state_dir: PathBuf,
     pub secret_file: PathBuf,
     pub admin_token_file: PathBuf,
+    master_key_file: Option<PathBuf>,
+    /// Prints the master keys, in place of a file. Off by default, as it needs a key service. Set it so
+    /// that a machine which is stolen whole has no key. See `journal/encryption.md`.
+    master_key_command: Option<Vec<String>>,
     pub disks: Vec<PathBuf>,
     pub threads: Option<NonZeroUsize>,
     /// Logs each S3 request to a file in this folder. Off by default, for its volume. Set it to learn
@@ -179,7 +185,7 @@ impl Config {
         let files = [&mut config.state_dir, &mut config.secret_file, &mut config.admin_token_file];
         let files = files.into_iter().chain(&mut config.storage.flash_cache_dir);
         let tls = config.tls.iter_mut().flat_map(TlsSettings::paths_mut);
-        let files = files.chain(&mut config.access_log_dir);
+        let files = files.chain(&mut config.access_log_dir).chain(&mut config.master_key_file);
         let files = files.chain(tls).chain(config.registry.paths_mut()).map(|it| (it, false));
         for (path, is_disk) in files.chain(config.disks.iter_mut().map(|it| (it, true))) {
             text::check_path(path, folder, is_disk)?;
@@ -199,6 +205,7 @@ impl Config {
         for disk in &self.disks {
             ensure!(seen.insert(disk), "`disks` has {} twice", disk.display());
         }
+        self.validate_master_keys()?;
         self.listen.validate()?;
         self.registry.validate()?;
         self.storage.validate()?;

@@ -60,6 +60,11 @@ pub enum AdminCall {
     SeenHosts,
     /// Answered with `cluster.memory_snapshots`, if that is set. The node must know the fourth level.
     MemorySnapshots,
+    /// Answered with the ids of the node's master keys, or why it has none. It needs the fourth feature level.
+    MasterKeys {
+        /// Whether to read them first.
+        anew: bool,
+    },
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -85,6 +90,8 @@ impl AdminCall {
             Self::IsFinishing => 1,
             Self::SeenHosts => 3,
             Self::Identify | Self::IsStopping | Self::MemorySnapshots => 3,
+            Self::MasterKeys { anew: false } => 3,
+            Self::MasterKeys { anew: true } => crate::config::KEY_COMMAND_TIMEOUT.as_secs() + 2,
             Self::ExerciseDisks => TRIAL_TIMEOUT.as_secs() + 2,
             Self::OpenMissingDisks | Self::Disputed(..) => 30,
             Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
@@ -142,6 +149,12 @@ impl Daemon {
                 return Ok(to_value(self.host()?.exercise_disks(TRIAL_TIMEOUT).await)?);
             }
             AdminCall::SeenHosts => return Ok(to_value(self.hosts.seen())?),
+            AdminCall::MasterKeys { anew: true } => {
+                return Ok(to_value(self.read_master_keys().await)?);
+            }
+            AdminCall::MasterKeys { anew: false } => {
+                return Ok(to_value(self.master_keys_last_read())?);
+            }
             AdminCall::Identify => return Ok(to_value(self.instance)?),
             AdminCall::MemorySnapshots => return Ok(self.config.cluster.memory_snapshots.into()),
             AdminCall::AdminUrl => {

@@ -1,7 +1,7 @@
 //! The folder of a `dev` cluster.
 //!
 //! ```text
-//! cluster.json  cluster.secret  admin.token  dev.json  dev.pid  registry/  [authority.pem  authority.key]
+//! cluster.json  cluster.secret  admin.token  master.key  dev.json  dev.pid  registry/  [authority.pem  authority.key]
 //! n1/  cairn.toml  disk1  disk2  log  pid  map  [tls.pem  tls.key]
 //! ```
 

@@ -143,7 +143,7 @@ impl DevNode<'_> {
             if complained.elapsed() > COMPLAIN_EVERY {
                 tracing::warn!("still waiting for {}: {why}", self.entry.name);
                 // That may need an operator, whose commands need cluster.json.
-                let needs = [Unready::NoQuorum.to_string(), "rebuild".into()];
+                let needs = [Unready::NoQuorum.to_string(), "rebuild".into(), "master key".into()];
                 if needs.iter().any(|words| why.to_string().contains(words)) {
                     return Ok(());
                 }

@@ -12,6 +12,7 @@ use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{Description, VersionId, read_catalog, read_floors, read_timeline};
 use cairn_map::{BucketId, CatalogEntry};
 use cairn_s3::ObjectDescription;
+use cairn_s3::encryption::{FolderKey, is_home_of_keys};
 use cairn_store::{Error, Handle, Key, Label, Version};
 use serde::Serialize;
 
@@ -25,6 +26,7 @@ use crate::admin::parting::History;
 use crate::admin::put_back::order_of;
 
 const NUMBERED: &str = "numbered";
+const FOLDER_KEYS_FILE: &str = "folder-keys.jsonl";
 const PAGE_ENTRIES: usize = 64;
 
 pub struct Export {
@@ -42,6 +44,10 @@ pub struct Export {
 pub struct Remarks {
     /// How many files have a number for a name.
     numbered_files: u64,
+    /// How many files are ciphertext.
+    encrypted_files: u64,
+    /// How many keys of folders the disk has.
+    folder_keys: u64,
     /// What is no object, and so is never exported.
     left_out: Vec<String>,
     /// The ids of buckets whose names the disk does not have.
@@ -56,6 +62,17 @@ impl Remarks {
             let count = self.numbered_files;
             println!(
                 "{count} keys can be no file's name. Their files are in {NUMBERED}/, and {LIST_FILE} has the keys."
+            );
+        }
+        if let count @ 1.. = self.encrypted_files {
+            println!(
+                "{count} files are encrypted. To read them, put them back into a cluster that has their \
+                 master key, and the keys of their folders if they have any."
+            );
+        }
+        if let count @ 1.. = self.folder_keys {
+            println!(
+                "{FOLDER_KEYS_FILE} has {count} keys of folders, for `cairn admin restore-folder-keys`."
             );
         }
         for id in &self.unnamed_buckets {
@@ -96,6 +113,9 @@ impl Export {
 
     /// Saves an object or a delete marker. Returns whether it is intact.
     pub async fn save(&mut self, key: &Parsed<'_>, found: &Found) -> Result<bool> {
+        if self.holds_keys(key.bucket) {
+            return self.save_folder_key(key, found).await;
+        }
         let info = found.info();
         let bucket = self.bucket(key.bucket);
         let has_versions = bucket.has_versions || info.version_id != VersionId::Null;
@@ -128,7 +148,14 @@ impl Export {
             self.remarks.numbered_files += u64::from(path.starts_with(NUMBERED));
             (line.file, line.sha256) = (Some(path), Some(hex::encode(digest.finish())));
             line.description = self.description(found, metadata).await?;
-            if line.description.is_none() {
+            if let Some(description) = line.description.as_mut().filter(|it| it.is_encrypted()) {
+                self.remarks.encrypted_files += 1;
+                if !description.carry_key_from(&self.catalog) {
+                    self.remarks
+                        .incomplete
+                        .push(format!("the cluster key of {}", describe(&found.key)));
+                }
+            } else if line.description.is_none() {
                 self.remarks
                     .incomplete
                     .push(format!("the headers, tags and lock of {}", describe(&found.key)));
@@ -145,9 +172,31 @@ impl Export {
         Ok(true)
     }
 
+    fn holds_keys(&mut self, bucket: BucketId) -> bool {
+        self.bucket(bucket).name.as_deref().is_some_and(is_home_of_keys)
+    }
+
+    /// Not as an object, which could be put back over a later wrapping of it.
+    async fn save_folder_key(&mut self, key: &Parsed<'_>, found: &Found) -> Result<bool> {
+        let mut stored = Vec::new();
+        if read(&self.store, &found.key, |bytes| stored.write_all(bytes)).await?.is_none() {
+            return Ok(false);
+        }
+        let line = serde_json::to_string(&FolderKey::new(
+            String::from_utf8_lossy(key.name).into(),
+            &stored,
+        ))?;
+        let path = self.folder.join(FOLDER_KEYS_FILE);
+        writeln!(File::options().create(true).append(true).open(path)?, "{line}")?;
+        self.remarks.folder_keys += 1;
+        Ok(true)
+    }
+
     /// Lists the version at `key` as absent, if that is an object's.
     pub fn note_absent(&mut self, key: &Key, write: Version, why: Absence) -> Result<()> {
-        let Some(parsed) = Parsed::of(key).filter(|it| it.kind.is_exported()) else {
+        let Some(parsed) =
+            Parsed::of(key).filter(|it| it.kind.is_exported() && !self.holds_keys(it.bucket))
+        else {
             return Ok(());
         };
         let absent = Absent {
@@ -184,6 +233,7 @@ impl Export {
                 self.bucket(id);
             }
         }
+        self.summary.buckets.retain(|_, it| !it.name.as_deref().is_some_and(is_home_of_keys));
         self.absent.flush()?;
         // The list was opened first, so this also reports a failed write of any other file.
         rustix::fs::syncfs(self.list.into_inner()?)?;

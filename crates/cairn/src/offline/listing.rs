@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use cairn_map::{BucketId, CatalogEntry, Setting};
 use cairn_s3::ObjectDescription;
 use cairn_store::Version;
@@ -34,6 +35,11 @@ pub struct ExportedBucket {
     pub grouping_depth: u8,
     pub has_versions: bool,
     pub has_object_lock: bool,
+    /// See [`Settings::encryption`](cairn_map::Settings::encryption).
+    #[serde(default)]
+    pub encryption: Bytes,
+    #[serde(default)]
+    pub key_depth: u8,
     /// Whether the disk knew of its removal.
     pub removed: bool,
 }
@@ -51,6 +57,8 @@ impl ExportedBucket {
                 CatalogEntry::Kept { bucket, setting, .. } if *bucket == wanted => match setting {
                     Setting::Versioning(mode) => found.has_versions |= mode.has_versions(),
                     Setting::Lock(lock) => found.has_object_lock |= lock.is_some(),
+                    Setting::Encryption(default) => found.encryption = default.clone(),
+                    Setting::KeyDepth(depth) => found.key_depth = *depth,
                     _ => {}
                 },
                 _ => {}

@@ -2,6 +2,7 @@
 
 mod client;
 mod disputes;
+mod encryption;
 mod put_back;
 mod safe_to_stop;
 mod settings;
@@ -107,6 +108,8 @@ enum Action {
     /// Keeps or deletes the disputed objects. Fails if it leaves any, and names them
     SettleDisputes(disputes::SettleArgs),
     #[command(flatten)]
+    Encryption(encryption::Action),
+    #[command(flatten)]
     Command(Command),
 }
 
@@ -123,6 +126,7 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
         Action::RestoreSettings { file } => settings::restore(&args, &client, file),
         Action::Disputes(selection) => selection.list(&args, &client, &status),
         Action::SettleDisputes(order) => order.run(&args, &client, &status),
+        Action::Encryption(action) => action.run(&args, &client),
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),

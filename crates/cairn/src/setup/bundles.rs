@@ -14,7 +14,8 @@ use crate::{secrets, system};
 pub fn write(bundle: &Path, file: &Path, config: &Config) -> Result<Vec<String>> {
     let mut changed = Vec::new();
     let shared = file.parent().context("a file has a folder")?;
-    for source in config.files().chain([file]).filter(|it| it.exists()) {
+    let keys = config.master_key_file();
+    for source in config.files().chain(keys.as_deref()).chain([file]).filter(|it| it.exists()) {
         // One that lies elsewhere is the operator's to copy.
         let Some(name) = name_in(shared, source) else { continue };
         let copy = bundle.join(name);
@@ -54,7 +55,12 @@ pub fn check_secret(bundle: &Path, shared: &Path, config: &Config) -> Result<()>
 
 /// Fails if a node names a file in `shared` that is not there, as it could then not start.
 pub fn check(shared: &Path, config: &Config) -> Result<()> {
-    match config.files().find(|it| name_in(shared, it).is_some() && !it.exists()) {
+    let keys = config.needed_master_key_file();
+    match config
+        .files()
+        .chain(keys.as_deref())
+        .find(|it| name_in(shared, it).is_some() && !it.exists())
+    {
         Some(file) => bail!("{} would need {}; put it there first", config.name, file.display()),
         None => Ok(()),
     }

@@ -60,6 +60,7 @@ fn it_says_how_to_use_it_and_keeps_its_secrets() {
         "cluster.json",
         "cluster.secret",
         "admin.token",
+        "master.key",
         "dev.json",
         "registry/state",
         "n1/map",

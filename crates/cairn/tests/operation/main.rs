@@ -21,6 +21,7 @@ mod inspection;
 mod jobs;
 mod logs;
 mod maintenance;
+mod master_keys;
 mod membership;
 mod memory_snapshots;
 mod never_restored;

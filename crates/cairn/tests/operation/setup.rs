@@ -75,8 +75,15 @@ fn each_machine_gets_only_its_own_key_and_needs_nothing_else() {
     let mut names =
         Vec::from_iter(fs::read_dir(&machine).unwrap().map(|it| it.unwrap().file_name()));
     names.sort();
-    let own =
-        ["admin.token", "authority.pem", "cluster.secret", "n2.tls.key", "n2.tls.pem", "n2.toml"];
+    let own = [
+        "admin.token",
+        "authority.pem",
+        "cluster.secret",
+        "master.key",
+        "n2.tls.key",
+        "n2.tls.pem",
+        "n2.toml",
+    ];
     assert_eq!(names, own);
     check_config(&machine.join("n2.toml")).unwrap();
 }

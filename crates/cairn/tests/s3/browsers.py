@@ -202,7 +202,7 @@ class Forms(BucketTest):
 
     def test_what_a_put_would_refuse_is_refused(self):
         for fields, status, code in (
-            ({"x-amz-server-side-encryption": "AES256"}, 501, "NotImplemented"),
+            ({"x-amz-server-side-encryption": "aws:kms"}, 501, "NotImplemented"),
             ({"acl": "public-read"}, 501, "NotImplemented"),
             ({"Content-MD5": b64(bytes(16))}, 400, "BadDigest"),
             ({"x-amz-meta-long": "x" * 3000}, 400, "MetadataTooLarge"),

@@ -4,6 +4,7 @@
 
 mod date_marks;
 mod defaults;
+mod encryption;
 mod front_doors;
 #[path = "../harness/mod.rs"]
 mod harness;

@@ -437,8 +437,7 @@ class NotBuilt(BucketTest):
         upload = key | {"UploadId": s3.create_multipart_upload(**key)["UploadId"]}
         copy = key | {"CopySource": key, "MetadataDirective": "REPLACE"}
         for call, options in [
-            (s3.put_object, new | {"ServerSideEncryption": "AES256"}),
-            (s3.put_object, new | {"SSECustomerAlgorithm": "AES256", "SSECustomerKey": "k" * 32}),
+            (s3.put_object, new | {"ServerSideEncryption": "aws:kms"}),
             (s3.put_object, new | {"ACL": "public-read"}),
             (s3.put_object, new | {"GrantRead": "id=somebody"}),
             (s3.put_object, new | {"StorageClass": "GLACIER"}),
@@ -446,7 +445,7 @@ class NotBuilt(BucketTest):
             (s3.put_object, new | {"WebsiteRedirectLocation": "/elsewhere"}),
             (s3.put_object, new | {"ExpectedBucketOwner": "123456789012"}),
             (s3.put_object, new | {"ChecksumAlgorithm": "SHA512"}),
-            (s3.create_multipart_upload, key | {"ServerSideEncryption": "AES256"}),
+            (s3.create_multipart_upload, key | {"ServerSideEncryption": "aws:kms"}),
             (s3.abort_multipart_upload, upload | {"IfMatchInitiatedTime": "2000-01-01"}),
             (s3.rename_object, key | {"RenameSource": "other"}),
             (s3.put_object_acl, key | {"ACL": "public-read"}),

@@ -16,10 +16,10 @@ use super::operation::{Input, OPERATIONS, Operation, Target, selected_on};
 use super::query::{Query, is_header};
 use super::sigv2;
 use crate::checksum::Algorithm;
-use crate::lifecycle;
 use crate::metadata::USER_PREFIX;
 use crate::object_lock::{BYPASS, LEGAL_HOLD};
 use crate::text::{self, is_extension, is_significant};
+use crate::{encryption, lifecycle};
 
 /// Headers that both kinds of copy understand.
 const SOURCE_HEADERS: [&str; 6] = [
@@ -153,6 +153,7 @@ impl Operation {
             LEGAL_HOLD if self.stores_headers => Verdict::Kept,
             _ if always_holds(name, value) => Verdict::PassedOver,
             _ if self.headers.contains(&name)
+                || encryption::request::is_taken_by(self.name, name)
                 || (has_body && Algorithm::carried_by(name).is_some())
                 || (self.stores_headers && name.starts_with(USER_PREFIX))
                 || (self.input == Input::Source && SOURCE_HEADERS.contains(&name)) =>

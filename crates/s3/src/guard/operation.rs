@@ -279,6 +279,16 @@ pub static OPERATIONS: &[Operation] = {
             selectors: &["lifecycle"],
             ..on(Bucket, "DELETE", "DeleteBucketLifecycle", OWNER)
         },
+        Operation { selectors: &["encryption"], ..on(Bucket, "GET", "GetBucketEncryption", OWNER) },
+        Operation {
+            input: Input::Xml,
+            selectors: &["encryption"],
+            ..on(Bucket, "PUT", "PutBucketEncryption", OWNER)
+        },
+        Operation {
+            selectors: &["encryption"],
+            ..on(Bucket, "DELETE", "DeleteBucketEncryption", OWNER)
+        },
         SETTING,
         Operation { name: "PutBucketSetting", method: "PUT", input: Input::Xml, ..SETTING },
         Operation { name: "DeleteBucketSetting", method: "DELETE", ..SETTING },

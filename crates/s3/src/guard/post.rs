@@ -51,6 +51,9 @@ impl Guard {
         signer: &mut Option<Signer>,
     ) -> S3Result<(&'static Operation, Permit, HttpRequest)> {
         let bucket = &head.bucket().to_owned();
+        if !s3s::path::check_bucket_name(bucket) {
+            return Err(s3_error!(InvalidBucketName));
+        }
         let began = self.start_of(&head, connection.address);
         let Head { mut parts, mut query, .. } = head;
         query.restore_headers(&mut parts.headers)?;

@@ -41,7 +41,6 @@ static SUBRESOURCES: &[Subresource] = {
     &[
         setting("accelerate", "*BucketAccelerateConfiguration", Default("AccelerateConfiguration", None)),
         setting("analytics", "*BucketAnalyticsConfiguration", List("ListBucketAnalyticsConfigurationResult")),
-        setting("encryption", "*BucketEncryption", Missing("ServerSideEncryptionConfigurationNotFoundError")),
         setting("intelligent-tiering", "*BucketIntelligentTieringConfiguration", List("ListBucketIntelligentTieringConfigurationsOutput")),
         setting("inventory", "*BucketInventoryConfiguration", List("ListInventoryConfigurationsResult")),
         setting("logging", "*BucketLogging", Default("BucketLoggingStatus", None)),

@@ -44,6 +44,7 @@ const DOCUMENTS: &[&[Container]] = &[
     ],
     &[("ObjectLockConfiguration", &["ObjectLockEnabled", "Rule"]), ("Rule", &["DefaultRetention"])],
     &[("Retention", &["Mode", "RetainUntilDate"])],
+    &[("ServerSideEncryptionConfiguration", &["Rule"])],
     &[("Tagging", &["TagSet"]), ("TagSet", &["Tag"])],
     &[("VersioningConfiguration", &["MfaDelete", "Status"])],
 ];

@@ -18,6 +18,7 @@ use super::direct::ObjectRequest;
 use super::list::page_size;
 use super::versioning::{add_id, id_of_read};
 use crate::checksum::{self, Checksum, checksum_fields};
+use crate::encryption::Asked;
 use crate::metadata::{ObjectRecord, Record};
 use crate::parts::Layout;
 use crate::text;
@@ -31,7 +32,8 @@ impl Operations {
         let headers = &request.parts.headers;
         let object = self.open(request.place()?, ByteRange::Nothing, headers).await?;
         let (mut record, mut annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
-        let ObjectInfo { size_bytes, attributes, version_id, .. } = object.info;
+        let ObjectInfo { attributes, version_id, .. } = object.info;
+        Asked::in_headers(headers)?.open(object.envelope())?;
 
         let (mut output, mut etag) = (GetObjectAttributesOutput::default(), None);
         let lists = headers.get_all(X_AMZ_OBJECT_ATTRIBUTES).into_iter();
@@ -39,7 +41,7 @@ impl Operations {
         for name in lists.join(",").split(',').map(str::trim).collect::<BTreeSet<_>>() {
             match name {
                 "ETag" => etag = Some(text::etag(&attributes)),
-                "ObjectSize" => output.object_size = Some(size_bytes as i64),
+                "ObjectSize" => output.object_size = Some(object.info.content_bytes() as i64),
                 "StorageClass" => {
                     output.storage_class = Some(StorageClass::from_static(StorageClass::STANDARD))
                 }

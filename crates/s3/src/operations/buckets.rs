@@ -136,6 +136,7 @@ impl Operations {
         };
         let region = self.region(&request.extensions);
         let mut found = self.coordinator.buckets().await.or_s3_error()?;
+        found.retain(|it| !crate::encryption::is_home_of_keys(&it.name));
         let (map, signer) = (self.coordinator.node().map(), permit(&request.extensions).key());
         let key = key_in(&map, &signer.id)?;
         found.retain(|bucket| {

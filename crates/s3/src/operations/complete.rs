@@ -17,6 +17,7 @@ use super::versioning::id_of_written;
 use super::write::Stored;
 use super::{Answer, Operations, permit};
 use crate::checksum::{self, Algorithm, Checksum, Scheme, checksum_fields};
+use crate::encryption::request::announce_checked;
 use crate::error::{OrS3Error, from_cluster};
 use crate::guard::{BucketUrl, Permit};
 use crate::metadata::{Annex, ObjectRecord, PartRecord, Record};
@@ -57,9 +58,14 @@ impl Operations {
             read => read?,
         };
         let precondition = Precondition::in_headers(&request.headers, permit(&request.extensions))?;
-        let assembled =
-            self.assemble(permit(&request.extensions), &upload, &manifest, &precondition);
-        let Stored { info, checksum, tags } = match assembled.await {
+        let assembled = self.assemble(
+            permit(&request.extensions),
+            &upload,
+            &manifest,
+            &precondition,
+            &request.headers,
+        );
+        let Stored { info, checksum, tags, envelope } = match assembled.await {
             Err(error) if may_have_ended(&error) => {
                 // If it has ended, that is the reason to give, and not the part that went with it.
                 let error = upload.record().await.err().unwrap_or(error);
@@ -82,7 +88,7 @@ impl Operations {
             ..Default::default()
         };
         checksum::fill(checksum_fields!(output), checksum.as_ref());
-        Ok(S3Response::new(output))
+        Ok(S3Response::with_headers(output, announce_checked(envelope.as_ref(), &request.headers)?))
     }
 
     async fn assemble(
@@ -91,9 +97,11 @@ impl Operations {
         upload: &Upload<'_>,
         manifest: &Manifest,
         precondition: &Precondition,
+        request: &HeaderMap,
     ) -> S3Result<Stored> {
         let (begun, Annex { tags, .. }) = upload.record().await?;
-        let scheme = manifest.scheme(begun.scheme)?;
+        let (scheme, envelope) = (manifest.scheme(begun.scheme)?, begun.envelope);
+        announce_checked(envelope.as_ref(), request)?;
         let (mut checksum, mut checksums) = (None, Vec::new());
         if scheme.is_some() || manifest.says_more_than_etags() {
             let numbers = manifest.parts.iter().map(|part| part.number).collect();
@@ -108,7 +116,8 @@ impl Operations {
             checksums.extend(stored.into_iter().filter_map(|part| scheme.and(part.checksum)));
         }
         let fingerprint = manifest.fingerprint(upload.id, !Layout::keeps(&checksums));
-        let record = ObjectRecord { headers: begun.headers, checksum, upload: Some(fingerprint) };
+        let record =
+            ObjectRecord { headers: begun.headers, checksum, upload: Some(fingerprint), envelope };
         let parts: Vec<_> = manifest.parts.iter().map(|part| (part.number, part.etag)).collect();
         let metadata = |sizes| {
             let layout = Layout::new(sizes, checksums.clone());
@@ -129,7 +138,7 @@ impl Operations {
             }
         };
         let info = sender.scope(complete).await.or_s3_error()?;
-        Ok(Stored { info, checksum: record.checksum, tags: Some(tags) })
+        Ok(Stored { info, checksum: record.checksum, tags: Some(tags), envelope })
     }
 
     /// A client that lost the answer asks again, and must not be told that its upload is gone.
@@ -182,6 +191,7 @@ impl Operations {
             info: object.info,
             checksum: record.checksum,
             tags: Some(annex.tags),
+            envelope: record.envelope,
         }))
     }
 }
@@ -277,7 +287,7 @@ impl Manifest {
         let scheme = checksum.map(|it| Scheme { algorithm: it.algorithm, coverage: it.coverage() });
         object.attributes.etag == self.etag()
             && self.scheme(scheme).is_ok_and(|implied| implied == scheme)
-            && self.size_bytes.is_none_or(|claimed| claimed == object.size_bytes as i64)
+            && self.size_bytes.is_none_or(|claimed| claimed == object.content_bytes() as i64)
             && self.checksum.as_ref().is_none_or(confirms)
             && parts.all(|(part, listed)| {
                 part.checksum.is_none_or(|it| listed.checksums.iter().all(|sum| it.confirms(sum)))

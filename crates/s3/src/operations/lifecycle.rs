@@ -61,7 +61,7 @@ impl Operations {
         key::check_mode(name.as_bytes(), bucket.settings.versioning, level).ok()?;
         let tags = std::cell::LazyCell::new(|| tags().unwrap_or_default().into_map());
         let rules = bucket.settings.lifecycle.rules_for(name.as_bytes()).filter(|it| {
-            it.filter.admits_size(object.size_bytes)
+            it.filter.admits_size(object.content_bytes())
                 && (it.filter.tags.is_empty() || it.filter.admits_tags(&tags))
         });
         let modified_ms = object.attributes.modified_ms;

@@ -109,7 +109,7 @@ impl Page {
     fn objects(&self, listing: &Listing<ObjectInfo>, with_owner: bool) -> Option<Vec<Object>> {
         let objects = listing.entries.iter().map(|(key, info)| Object {
             key: self.write(key),
-            size: Some(info.size_bytes as i64),
+            size: Some(info.content_bytes() as i64),
             e_tag: Some(text::etag(&info.attributes)),
             last_modified: Some(text::timestamp(info.attributes.modified_ms)),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),

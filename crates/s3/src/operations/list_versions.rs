@@ -100,7 +100,7 @@ fn write_entry(
         is_latest,
         last_modified,
         owner,
-        size: Some(info.size_bytes as i64),
+        size: Some(info.content_bytes() as i64),
         e_tag: Some(text::etag(&info.attributes)),
         storage_class: Some(ObjectVersionStorageClass::from_static(StorageClass::STANDARD)),
         ..Default::default()

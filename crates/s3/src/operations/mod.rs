@@ -2,6 +2,7 @@
 
 mod acl;
 mod attributes;
+mod bucket_encryption;
 mod bucket_tagging;
 mod buckets;
 mod complete;
@@ -34,10 +35,13 @@ use hyper::http::Extensions;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
+#[cfg(test)]
+pub use self::bucket_encryption::DefaultEncryption;
 pub use self::buckets::is_valid_bucket_name;
 pub use self::map_changes::Pacer;
 pub use self::tagging::decode_tags;
 use crate::Config;
+use crate::encryption::Keys;
 use crate::guard::{InUse, Permit, Submission};
 use crate::metrics::Metrics;
 use crate::text::ACCOUNT;
@@ -49,6 +53,7 @@ type Answer<T> = S3Result<S3Response<T>>;
 #[derive(Clone)]
 pub struct Operations {
     pub coordinator: Arc<Coordinator>,
+    pub keys: Arc<Keys>,
     pub config: Config,
     pub metrics: Arc<Metrics>,
     pub pacer: Arc<Pacer>,
@@ -112,6 +117,9 @@ forward! {
     get_bucket_cors(GetBucketCorsInput) -> GetBucketCorsOutput;
     put_bucket_cors(PutBucketCorsInput) -> PutBucketCorsOutput;
     delete_bucket_cors(DeleteBucketCorsInput) -> DeleteBucketCorsOutput;
+    get_bucket_encryption(GetBucketEncryptionInput) -> GetBucketEncryptionOutput;
+    put_bucket_encryption(PutBucketEncryptionInput) -> PutBucketEncryptionOutput;
+    delete_bucket_encryption(DeleteBucketEncryptionInput) -> DeleteBucketEncryptionOutput;
     get_bucket_lifecycle_configuration(GetBucketLifecycleConfigurationInput)
         -> GetBucketLifecycleConfigurationOutput;
     put_bucket_lifecycle_configuration(PutBucketLifecycleConfigurationInput)

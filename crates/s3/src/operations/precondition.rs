@@ -67,14 +67,14 @@ impl Precondition {
 
     /// As in S3, a size or a time alone does not demand that there is an object.
     pub fn holds(&self, object: Option<&ObjectInfo>) -> bool {
-        let Some(ObjectInfo { size_bytes, attributes, .. }) = object else {
+        let Some(object @ ObjectInfo { attributes, .. }) = object else {
             return self.etags.is_none();
         };
         let is_excluded =
             |etags: &String| lists(etags, attributes, |etag| etag.trim_start_matches("W/"));
         !self.excluded_etags.as_ref().is_some_and(is_excluded)
             && self.etags.as_ref().is_none_or(|etags| lists(etags, attributes, |etag| etag))
-            && self.size_bytes.is_none_or(|demanded| demanded == i128::from(*size_bytes))
+            && self.size_bytes.is_none_or(|demanded| demanded == i128::from(object.content_bytes()))
             && self.modified.is_none_or(|time| time == text::whole_seconds(attributes.modified_ms))
     }
 

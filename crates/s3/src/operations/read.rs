@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use cairn_cluster::{Body, ByteRange, Object, ObjectLock, Read};
+use cairn_cluster::{ByteRange, ObjectLock, Read};
 use cairn_map::Right;
-use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use hyper::header::{self, HeaderValue};
@@ -25,7 +24,9 @@ use super::versioning::{Place, add_id, id_of_read};
 use super::{Operations, allows_stale};
 use crate::checksum::Checksum;
 use crate::clients::{Charge, Connection};
-use crate::error::{OrS3Error, unlisted};
+use crate::encryption::request::announce;
+use crate::encryption::{Asked, Object};
+use crate::error::unlisted;
 use crate::metadata::{ObjectRecord, Record, STANDARD_HEADERS};
 use crate::parts::Part;
 use crate::{object_lock, text};
@@ -175,11 +176,16 @@ impl Operations {
         range: ByteRange,
         headers: &HeaderMap,
     ) -> S3Result<Object> {
-        let read = Read { range, possibly_stale: allows_stale(headers)? };
-        let get = |address| {
-            self.coordinator.get_ignoring_tags(place.bucket, address, read).map_ok(|it| (it, ()))
+        let possibly_stale = allows_stale(headers)?;
+        let get = |range| {
+            let read = Read { range, possibly_stale };
+            self.read_version(place, move |address| {
+                self.coordinator
+                    .get_ignoring_tags(place.bucket, address, read)
+                    .map_ok(|it| (it, ()))
+            })
         };
-        Ok(self.read_version(place, get).await?.0)
+        Ok(Object::open(place.bucket, range, get).await?.0)
     }
 
     async fn send(
@@ -189,10 +195,11 @@ impl Operations {
         charge: Charge,
         connection: &Arc<Connection>,
     ) -> S3Result<s3s::Body> {
-        let Object { range, mut body, .. } = object;
-        let size_bytes = range.end - range.start;
+        let size_bytes = object.range.end - object.range.start;
+        let mut body =
+            object.content(&self.keys, &Asked::in_headers(&request.parts.headers)?).await?;
         // Waiting for this lets a failure be an error with a reason, rather than a broken connection.
-        let first = body.next().await.or_s3_error()?.unwrap_or_default();
+        let first = body.next().await?.unwrap_or_default();
         let sent_bytes = &self.metrics.sent_bytes;
         if first.len() as u64 == size_bytes {
             sent_bytes.inc_by(size_bytes);
@@ -201,7 +208,7 @@ impl Operations {
         let (sent_bytes, charge) = (sent_bytes.clone(), Arc::new(charge));
         let (cut_gets, client) = (self.cut_gets.clone(), connection.clone());
         let path = request.parts.uri.path().to_owned();
-        let rest = pieces(body).inspect_err(move |error| {
+        let rest = body.into_stream().inspect_err(move |error| {
             let reason = error.message().unwrap_or_default();
             cut_gets.report(format_args!("{client} ({path}: {reason})"));
         });
@@ -226,7 +233,7 @@ where
 {
     let open = |most_bytes| {
         open(shortened(range, most_bytes)).map_ok(move |opened| {
-            let span = range.clip(opened.0.info.size_bytes);
+            let span = range.clip(opened.0.info.content_bytes());
             let bytes = span.end - span.start;
             let held_bytes = bytes.min(HELD_BYTES) + bytes.min(passed_on_bytes);
             ((opened.0.range == span).then_some(opened), held_bytes)
@@ -248,17 +255,12 @@ fn shortened(range: ByteRange, most_bytes: u64) -> ByteRange {
     }
 }
 
-/// The rest of an object's bytes.
-pub fn pieces(body: Body) -> impl Stream<Item = S3Result<Bytes>> {
-    body.into_stream().map(OrS3Error::or_s3_error)
-}
-
 /// An object that was put in one piece is its own first part.
 fn find_part(object: &Object, number: u16) -> S3Result<Part> {
     let (record, annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
     let found = match object.info.attributes.parts {
         0 => (number == 1)
-            .then_some(Part { span: 0..object.info.size_bytes, checksum: record.checksum }),
+            .then_some(Part { span: 0..object.info.content_bytes(), checksum: record.checksum }),
         count => annex.layout.parts(count)?.nth(usize::from(number) - 1),
     };
     let message = "the object has fewer parts";
@@ -293,7 +295,8 @@ fn headers_of(
     ObjectRequest { permit, parts, .. }: &ObjectRequest<'_>,
 ) -> S3Result<HeaderMap> {
     let Parts { headers: request, uri, .. } = parts;
-    let (size_bytes, attributes) = (object.info.size_bytes, &object.info.attributes);
+    let (size_bytes, attributes) = (object.info.content_bytes(), &object.info.attributes);
+    Asked::in_headers(request)?.open(object.envelope())?;
     let (record, tags) = ObjectRecord::decode_with_tags(&object.metadata)?;
     let mut headers = HeaderMap::with_capacity(12);
     headers.insert(header::ETAG, text::etag_header(attributes));
@@ -302,6 +305,7 @@ fn headers_of(
     headers.insert(header::CONTENT_TYPE, DEFAULT_CONTENT_TYPE);
     add_id(&mut headers, id_of_read(permit.bucket(), object.info.version_id));
     record.headers.add_to(&mut headers)?;
+    announce(object.envelope(), request, &mut headers);
     override_from(uri, &mut headers)?;
 
     match conditions::ON_READ.judge(request, attributes)? {

@@ -17,6 +17,8 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 use super::list::page_size;
 use super::{Answer, Operations, initiator, owner, permit, submission};
 use crate::checksum::{self, Algorithm, Scheme, checksum_fields};
+use crate::encryption::Asked;
+use crate::encryption::request::{announce, announce_checked};
 use crate::error::OrS3Error;
 use crate::metadata::{Annex, PartRecord, Record, UploadRecord};
 use crate::tags::Tags;
@@ -88,15 +90,18 @@ impl Operations {
         };
         let headers = mem::take(&mut submission(&request.extensions).open().headers);
         let annex = Annex::of(Tags::in_headers(&request.headers)?);
-        let record = UploadRecord { headers, scheme }.encode_with_annex(&annex);
         let permit = permit(&request.extensions);
         let lock = self.lock_to_write(permit, &request.headers).await?;
+        let asked = Asked::in_headers(&request.headers)?;
+        let sealing = self.keys.sealing(permit.bucket(), &input.key, asked).await?;
+        let envelope = sealing.envelope();
+        let record = UploadRecord { headers, scheme, envelope }.encode_with_annex(&annex);
         let create =
             self.coordinator.create_locked_upload(permit.bucket(), &input.key, record, lock);
-        let id = create.await.or_s3_error()?;
+        let id = sealing.confine(create).await.or_s3_error()?;
         let (checksum_algorithm, checksum_type) = scheme.map(names).unzip();
         let (abort_date, abort_rule_id) = self.abort_date(permit.bucket(), &input.key, id).unzip();
-        Ok(S3Response::new(CreateMultipartUploadOutput {
+        let mut response = S3Response::new(CreateMultipartUploadOutput {
             abort_date,
             abort_rule_id,
             bucket: Some(input.bucket),
@@ -105,7 +110,9 @@ impl Operations {
             checksum_algorithm,
             checksum_type,
             ..Default::default()
-        }))
+        });
+        announce(envelope.as_ref(), &request.headers, &mut response.headers);
+        Ok(response)
     }
 
     pub(super) async fn abort_multipart_upload(
@@ -124,7 +131,8 @@ impl Operations {
     ) -> Answer<ListPartsOutput> {
         let input = request.input;
         let upload = self.upload(&request.extensions, &input.key, &input.upload_id)?;
-        let scheme = upload.record().await?.0.scheme;
+        let UploadRecord { scheme, envelope, .. } = upload.record().await?.0;
+        announce_checked(envelope.as_ref(), &request.headers)?;
         let limit = page_size(input.max_parts)?;
         let after = input.part_number_marker.unwrap_or(0).clamp(0, MAX_PARTS.into()) as u16;
         let found =
@@ -138,7 +146,7 @@ impl Operations {
         let parts = found.iter().enumerate().map(|(index, (number, info))| {
             let mut part = Part {
                 part_number: Some((*number).into()),
-                size: Some(info.size_bytes as i64),
+                size: Some(info.content_bytes() as i64),
                 e_tag: Some(text::etag(&info.attributes)),
                 last_modified: Some(text::timestamp(info.attributes.modified_ms)),
                 ..Default::default()

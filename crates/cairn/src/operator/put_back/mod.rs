@@ -24,7 +24,7 @@ use super::client::{InDoubt, PutBackSession};
 use super::{AdminArgs, AdminClient};
 use crate::admin::parting::Comparison;
 use crate::admin::put_back::{NewBucket, Request};
-use crate::offline::listing::Line;
+use crate::offline::listing::{ExportedBucket, Line};
 
 const KEYS_AT_ONCE: usize = 8;
 const LONGEST_NAME_CHARS: usize = 63;
@@ -167,10 +167,17 @@ impl PutBackArgs {
         let has_versions = has_lock
             || bucket.settings.has_versions
             || lines().any(|it| it.version_id != "null" || it.file.is_none());
-        let grouping_depth = bucket.settings.grouping_depth;
+        let ExportedBucket { grouping_depth, ref encryption, key_depth, .. } = bucket.settings;
         for nth in 1.. {
             let name = self.into.clone().unwrap_or_else(|| name_of_copy(&bucket.name, nth));
-            let settings = NewBucket { name, grouping_depth, has_versions, has_lock };
+            let settings = NewBucket {
+                name,
+                grouping_depth,
+                has_versions,
+                has_lock,
+                encryption: encryption.clone(),
+                key_depth,
+            };
             match session.create(&settings)? {
                 Some(id) => return Ok(Destination { settings, id }),
                 None if self.into.is_some() => break,
