@@ -58,6 +58,7 @@ that passed all its tests could still lose data.
 | [What a store costs](what-a-store-costs.md) | One flush for each batch beats a barrier for each dependency, and choosing victims by cost and benefit beats greed. |
 | [Finding what is live](finding-what-is-live.md) | One pass over the index serves many extents, so chunks need no headers. Only an exact count of zero resets an extent. |
 | [Rot in the index and the log](rot-in-the-index-and-the-log.md) | The index is written twice, and each batch repeats the records of the one before. |
+| [When a drive may be formatted](formatting-a-drive.md) | A trial write shows that it is blank. One that cannot be read must be needless, whichever missing disk it is. No serial numbers. |
 | [Room on a full disk](room-on-a-full-disk.md) | The room that is kept for compaction is lent to clients. That cut the bytes written for each byte put from 5.0 to 4.6. |
 | [A merge that stopped puts](a-merge-that-stopped-puts.md) | The index's writes may take only half of what is on its way to the disk. |
 | [Threads that share memory](threads-that-share-memory.md) | Two shortcuts around the store's lock were removed, and the rest is explored with `shuttle`. |

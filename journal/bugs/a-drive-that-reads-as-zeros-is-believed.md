@@ -16,6 +16,7 @@ Only a read that failed was followed by a control read. And a drive that reopene
 A wrong read is followed by a control read too, and the store stops if the drive shows no superblock. A control read comes *between* the bad reads: one that only follows them passes if the spell ends just then.
 
 A drive that turns blank while its node has it open counts as failing. It is given up and tried again. After ten minutes it counts as blank, but is formatted unasked only if no partition may need it. That was `rebuild_after` at first, which may be set to never.
+[A trial write has since replaced that timer](../formatting-a-drive.md).
 
 To wait out the spell, as garbage collection does, was not built. It needs three more kinds of waiting, and the disk would go on acknowledging writes that it may not keep.
 

@@ -22,4 +22,4 @@ Kind: lost data. Status: fixed. Found by: a tester who checked the record of cli
 
 **A wrong guess.** That a drive of zeros cannot be told from a new one.
 
-**Limits.** `format_unasked` erases a damaged disk without the first two guards, as that setting asks. A drive that reads the trial back rightly, and in the same read gives zeros for the superblocks beside it, passes for blank.
+**Limits.** The guards went by the drive's path, [until they became one rule](../formatting-a-drive.md). A drive that reads the trial back rightly, and in the same read gives zeros for the superblocks beside it, passes for blank.

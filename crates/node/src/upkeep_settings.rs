@@ -21,8 +21,6 @@ pub struct Upkeep {
     pub report_every: Duration,
     /// How long a disk goes unreported before the map calls it silent.
     pub silent_after: Duration,
-    /// A drive that turns blank while it is open counts as failing for so long, and then as blank.
-    pub blank_after: Duration,
     /// How long a node that has started must be alone in reporting under its name, before it records
     /// a disk as lost or rolled back. A twin that misses all its reports for so long goes unnoticed.
     pub alone_after: Duration,
@@ -66,7 +64,6 @@ impl Default for Upkeep {
             partitions_per_disk: PARTITIONS_PER_DISK,
             report_every: Duration::from_secs(1),
             silent_after: Duration::from_secs(4),
-            blank_after: Duration::from_secs(600),
             alone_after: Duration::from_secs(4),
             rebuild_after: Duration::from_secs(600),
             lease: Duration::from_secs(3),

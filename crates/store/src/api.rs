@@ -251,7 +251,7 @@ pub enum OpenError {
     #[error("the disk is blank; format it first")]
     Blank,
     /// There is something else where the superblock should be.
-    #[error("this is not a Cairn disk; check the path")]
+    #[error("this is not a Cairn disk; check the path, or `replace` it to erase what it has")]
     Foreign,
     /// Another release formatted it.
     #[error(

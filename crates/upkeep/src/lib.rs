@@ -12,6 +12,6 @@ pub use cairn_objects::coordinator;
 pub use cairn_objects::*;
 pub use cairn_replica::*;
 pub use upkeep::{
-    Diagnosis, DiskSpec, DiskState, Format, Host, Operation, Overlay, RaiseError, Readiness, Setup,
-    StartError, Unready, can_forget, check_snapshot, read_label,
+    Diagnosis, DiskSpec, DiskState, Format, Host, Leave, Operation, Overlay, RaiseError, Readiness,
+    Setup, StartError, Unready, can_forget, check_snapshot, name_of_object, read_label,
 };

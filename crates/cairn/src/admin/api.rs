@@ -123,6 +123,10 @@ pub enum Command {
         node: String,
         /// The disk's path
         disk: PathBuf,
+        /// Erases it even if it may have the last good copy of this damaged object. May be repeated
+        #[arg(long, value_name = "BUCKET/KEY")]
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        give_up: Vec<String>,
     },
     /// Moves everything off disks, keeping three copies all the while
     Drain(Target),

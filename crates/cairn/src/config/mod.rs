@@ -120,9 +120,9 @@ pub struct Storage {
     /// one is otherwise taken for flash. The gain was not measured. See
     /// `journal/a-drives-mechanics.md`.
     pub rotational: bool,
-    /// Formats whatever is at a disk's path and is not a usable disk of this cluster, so that
-    /// healing needs no operator. Off by default, as a wrong path would cost a file system, and a
-    /// damaged disk may hold a last copy. Only for `cairn dev`. No gain was measured. See
+    /// Formats any file at a disk's path that is not a usable disk of this cluster, and a block device
+    /// that is blank or this cluster's, so that healing needs no operator. Off by default, as a wrong
+    /// path would cost a file. Only for `cairn dev`. No gain was measured. See
     /// `journal/running-a-node.md` and `journal/opening-a-disk-again.md`.
     pub format_unasked: bool,
     /// `threads` is off by default: see [`Interface::Threads`].

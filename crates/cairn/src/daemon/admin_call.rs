@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
-use cairn_cluster::{DiskState, Format};
+use cairn_cluster::{DiskState, Format, Leave};
 use cairn_map::DiskId;
 use cairn_net::{Lane, Message, Peer};
 use cairn_store::Key;
@@ -56,6 +56,9 @@ pub enum AdminCall {
     Disputed(DiskId, Key),
     /// Answered with the disks that fail a trial, and how. The node must know the third feature level.
     ExerciseDisks,
+    /// Like `ReplaceDisk`, even if it has the last good copies of these objects. It needs the fourth
+    /// feature level.
+    ReplaceDiskGivingUp(PathBuf, Vec<String>),
     /// Answered with the unlisted hosts that the node has served. It must know the fourth feature level.
     SeenHosts,
     /// Answered with `cluster.memory_snapshots`, if that is set. The node must know the fourth level.
@@ -94,7 +97,7 @@ impl AdminCall {
             Self::MasterKeys { anew: true } => crate::config::KEY_COMMAND_TIMEOUT.as_secs() + 2,
             Self::ExerciseDisks => TRIAL_TIMEOUT.as_secs() + 2,
             Self::OpenMissingDisks | Self::Disputed(..) => 30,
-            Self::AddDisks(_) | Self::ReplaceDisk(_) => 90,
+            Self::AddDisks(_) | Self::ReplaceDisk(_) | Self::ReplaceDiskGivingUp(..) => 90,
         })
     }
 }
@@ -161,8 +164,13 @@ impl Daemon {
                 let listen = &self.config.listen;
                 return Ok(self.config.url(listen.reachable(listen.admin)).into());
             }
-            AdminCall::AddDisks(path) => self.add_disks(path, Format::Blank).await?,
-            AdminCall::ReplaceDisk(path) => self.add_disks(Some(path), Format::Anything).await?,
+            AdminCall::AddDisks(path) => self.add_disks(path, Format::Blank.into()).await?,
+            AdminCall::ReplaceDisk(path) => {
+                self.add_disks(Some(path), Format::Anything.into()).await?
+            }
+            AdminCall::ReplaceDiskGivingUp(path, given_up) => {
+                self.add_disks(Some(path), Leave { format: Format::Anything, given_up }).await?
+            }
             AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
             AdminCall::IsFinishing => return Ok(self.is_finishing().into()),
             AdminCall::IsStopping => return Ok(self.stopping.get().is_some().into()),

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_cluster::{DiskSpec, DiskState, Format, Host};
+use cairn_cluster::{DiskSpec, DiskState, Format, Host, Leave};
 use cairn_disk::{Device, Disk, OpenError, Options, Usage};
 use cairn_store::Stats;
 use futures::future::join_all;
@@ -108,19 +108,16 @@ impl Daemon {
 
     async fn open(&self, path: &Path, asked: Format) -> Result<DiskSpec, String> {
         let storage = &self.config.storage;
-        let format = if storage.format_unasked { Format::Anything } else { Format::Never };
+        let may_make = storage.format_unasked || asked > Format::Never;
         let options = Options {
-            create_bytes: storage
-                .file_size
-                .map(|size| size.0)
-                .filter(|_| format.max(asked) > Format::Never),
+            create_bytes: storage.file_size.map(|size| size.0).filter(|_| may_make),
             faults: storage.faults,
             profile: storage.profile,
             interface: storage.interface,
         };
-        let owned = path.to_owned();
+        let (owned, is_unasked) = (path.to_owned(), storage.format_unasked);
         let opening = tokio::task::spawn_blocking(move || {
-            if let (Format::Anything, Some(size_bytes)) = (format, options.create_bytes) {
+            if let (true, Some(size_bytes)) = (is_unasked, options.create_bytes) {
                 lengthen(&owned, size_bytes);
             }
             cairn_disk::open(&owned, &options)
@@ -147,6 +144,12 @@ impl Daemon {
             }
         })?;
         tracing::info!("{}: opened ({})", path.display(), device.description());
+        let format = match (storage.format_unasked, device.is_block_device()) {
+            (false, _) => Format::Never,
+            // A link may lead to any drive of the machine.
+            (true, true) => Format::Own,
+            (true, false) => Format::Anything,
+        };
         Ok(DiskSpec {
             path: path.to_string_lossy().into(),
             geometry: storage.geometry(device.size_bytes()),
@@ -166,14 +169,14 @@ impl Daemon {
     pub(super) async fn add_disks(
         self: &Arc<Self>,
         wanted: Option<PathBuf>,
-        asked: Format,
+        asked: Leave,
     ) -> Result<()> {
         // Each path that is released must be taken again, even if the caller hangs up.
         let this = self.clone();
         tokio::spawn(async move { this.add_listed_disks(wanted, asked).await }).await?
     }
 
-    async fn add_listed_disks(&self, wanted: Option<PathBuf>, asked: Format) -> Result<()> {
+    async fn add_listed_disks(&self, wanted: Option<PathBuf>, asked: Leave) -> Result<()> {
         let host = self.host()?;
         let _turn = self.devices.turn.read().await;
         let mut paths = Config::load(&self.config_path)?.disks;
@@ -194,20 +197,21 @@ impl Daemon {
             !paths.is_empty(),
             "that is in service already; to start afresh, drain it or declare it lost first"
         );
-        let outcomes = join_all(paths.iter().map(|path| self.add_disk(host, path, asked))).await;
+        let outcomes =
+            join_all(paths.iter().map(|path| self.add_disk(host, path, asked.clone()))).await;
         let errors = outcomes.into_iter().filter_map(Result::err).map(|it| format!("{it:#}"));
         let errors = Vec::from_iter(errors);
         ensure!(errors.is_empty(), "{}", errors.join("\n"));
         Ok(())
     }
 
-    async fn add_disk(&self, host: &Arc<Host>, path: &Path, asked: Format) -> Result<()> {
+    async fn add_disk(&self, host: &Arc<Host>, path: &Path, asked: Leave) -> Result<()> {
         let name = path.to_string_lossy();
         let busy = || format!("{name} is still busy; `cairn admin status` says with what");
         if !host.release_disk(&name, ADMISSION_TIMEOUT).await.with_context(busy)? {
             return Ok(());
         }
-        let spec = self.open(path, asked).await.map_err(anyhow::Error::msg)?;
+        let spec = self.open(path, asked.format).await.map_err(anyhow::Error::msg)?;
         let slow =
             || format!("{name} is still being gone through, and is then formatted if that is safe");
         match timeout(ADMISSION_TIMEOUT, host.admit_disk(spec, asked)).await.with_context(slow)? {

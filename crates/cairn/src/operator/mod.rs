@@ -294,9 +294,10 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         Command::Add(target) => format!(
             "This formats {target}, where blank. Whatever was at such a path before is given up for ever."
         ),
-        Command::Replace { node, disk } => format!(
-            "This erases {} on {node}, whatever is on it. The disk that was at that path before is given up for ever.",
-            disk.display()
+        Command::Replace { node, disk, give_up } => format!(
+            "This erases {} on {node}, whatever is on it. The disk that was at that path before is given up for ever.{}",
+            disk.display(),
+            String::from_iter(give_up.iter().map(|it| format!(" So is its copy of {it:?}, in every version.")))
         ),
         Command::DeclareLost(target) => format!(
             "Nothing will wait for {target} again. Any write with no copy elsewhere is given \

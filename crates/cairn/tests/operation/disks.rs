@@ -33,7 +33,7 @@ fn fail_and_wait_for_the_rebuild(cluster: &Cluster, disk: &Path) {
     });
 }
 
-fn says(status: &Status, path: &Path, words: &str) -> bool {
+pub fn says(status: &Status, path: &Path, words: &str) -> bool {
     let mut disks = status.nodes.iter().flat_map(|node| &node.disks);
     disks.any(|disk| {
         disk.path == path && disk.problem.as_ref().is_some_and(|why| why.contains(words))

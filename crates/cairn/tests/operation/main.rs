@@ -5,6 +5,7 @@
 mod admin;
 mod backup;
 mod balancers;
+mod block_devices;
 mod certificates;
 mod check_disk;
 mod configuration;

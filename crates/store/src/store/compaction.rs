@@ -257,3 +257,6 @@ impl Store {
         true
     }
 }
+
+#[cfg(test)]
+mod tests;

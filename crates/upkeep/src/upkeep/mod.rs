@@ -25,7 +25,8 @@ mod removed_buckets;
 pub mod report;
 pub mod usage;
 
-pub use disk::{DiskSpec, DiskState, Format, Overlay, read_label};
+pub use anti_entropy::name_of_object;
+pub use disk::{DiskSpec, DiskState, Format, Leave, Overlay, read_label};
 pub use host::{Host, Setup, StartError, check_snapshot};
 pub use levels::RaiseError;
 pub use operate::{Operation, can_forget};

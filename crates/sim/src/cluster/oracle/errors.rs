@@ -85,6 +85,18 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
     is_excused.then(|| Excuse::NoIntactCopy.invoke()).is_some()
 }
 
+/// Whether `key` has a failed write that has rotted on one of two members. It takes three to make it void.
+pub fn awaits_a_third(world: &World, key: &Key) -> bool {
+    let map = world.map();
+    let members = world.disks_for(&map, key).into_iter().filter(|it| !it.is_lost());
+    let mut stats =
+        Vec::from_iter(members.map(|it| world.drive(it).contents().autopsy().stat(key)));
+    stats.sort_by_key(|it| it.map(|it| it.version));
+    let [older, Some(newer)] = stats[..] else { return false };
+    let acknowledged = world.history.newest_acknowledged().get(key).map(|write| write.version);
+    newer.is_damaged() && older.map(|it| it.version).max(acknowledged) < Some(newer.version)
+}
+
 /// Whether `bucket` is in doubt, and some history of the map had truly removed it.
 pub fn is_rightly_doubted(world: &World, bucket: &Bucket) -> bool {
     bucket.in_doubt

@@ -26,7 +26,7 @@ use std::rc::Rc;
 pub use copies::Timelines;
 pub use endings::{Ending, Endings};
 pub use errors::{
-    harmed_drives_of, has_value_set_aside, is_beyond_repair, is_rightly_disputed,
+    awaits_a_third, harmed_drives_of, has_value_set_aside, is_beyond_repair, is_rightly_disputed,
     is_rightly_doubted, may_be_in_doubt, may_have_been_given_up, may_have_diverged, was_buried,
 };
 pub use expiries::Expiries;

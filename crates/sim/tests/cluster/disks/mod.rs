@@ -6,6 +6,7 @@ pub mod full_disks;
 pub mod late_writes;
 mod markers_on_full_disks;
 pub mod misplaced_disks;
+mod needless_drives;
 pub mod regained_votes;
 pub mod roll_backs;
 pub mod scrubs;

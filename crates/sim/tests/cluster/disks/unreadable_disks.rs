@@ -133,7 +133,7 @@ fn the_members_do_not_wait_for_a_lost_disk_that_is_overwritten_while_it_hands_ov
 }
 
 /// Restarts A with one bit of each superblock flipped. A second call undoes that.
-async fn flip_superblocks(stage: &Stage) {
+pub async fn flip_superblocks(stage: &Stage) {
     stage.machine(A).stop().await;
     for offset in cairn_store::superblock_offsets(stage.layout.geometry.disk_bytes) {
         let drive = stage.machine(A).drives().remove(0);

@@ -38,6 +38,19 @@ fn a_spell_of_zeros_has_no_disk_taken_for_lost_or_formatted() {
     }
 }
 
+#[test]
+fn nor_does_a_spell_of_any_length() {
+    holds_uncached(async |stage| {
+        let disk = stage.disk(A).id;
+        set_zeros(&stage, &[A], true);
+        stage.probe().await;
+        cairn_sim::cluster::machinery::executor::sleep(ms(30_000)).await;
+        assert!(stage.map().disk(disk).is_some_and(|it| !it.is_lost()), "it is taken for lost");
+        set_zeros(&stage, &[A], false);
+        stage.until_whole().await
+    });
+}
+
 /// `add NODE` does this to each drive that does not serve.
 #[test]
 fn leave_to_format_blank_drives_does_not_erase_one_in_a_spell_of_zeros() {

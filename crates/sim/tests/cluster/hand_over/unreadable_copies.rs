@@ -145,7 +145,7 @@ fn a_lost_disk_is_not_formatted_while_it_has_an_unreadable_copy() {
 
 #[test]
 fn a_lost_disk_that_keeps_an_unreadable_copy_says_what_frees_its_place() {
-    for ending in ["put", "delete", "blank drive"] {
+    for ending in ["put", "delete", "give up", "blank drive"] {
         holds_uncached(async move |stage| {
             drop(drain_while_unreadable(&stage, 1).await?);
             stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
@@ -155,6 +155,14 @@ fn a_lost_disk_that_keeps_an_unreadable_copy_says_what_frees_its_place() {
             match ending {
                 "put" => stage.put().await?,
                 "delete" => stage.client(WRITER).delete(KEY).await.expect("all are there"),
+                "give up" => {
+                    let name = cairn_cluster::name_of_object(&stage.map(), &stage.store_key(KEY));
+                    let state = stage.machine(A).replace_drive(0, vec![name]).await;
+                    assert!(
+                        matches!(state, Some(cairn_cluster::DiskState::Serving(_))),
+                        "{state:?}"
+                    );
+                }
                 _ => stage.bring_back(A, Image::default()),
             }
             until_a_is_free(&stage).await

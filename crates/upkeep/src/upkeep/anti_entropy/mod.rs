@@ -30,7 +30,7 @@ pub mod source;
 mod unsettled;
 
 pub use digests::Digests;
-pub use hand_over::{HandOver, Unreadable};
+pub use hand_over::{HandOver, Unreadable, name_of_object};
 pub(super) use hand_over::{is_there, live_members};
 pub(super) use listing::PAGE_ENTRIES;
 pub use listing::yield_now;

@@ -13,7 +13,7 @@ use super::heard;
 use super::open::{DiskOpener, OpenFailure};
 use crate::key;
 use crate::recovery::{Catalog, FloorNotes, Stamp, known_nodes};
-use crate::upkeep::anti_entropy::{HandOver, PAGE_ENTRIES, Unreadable};
+use crate::upkeep::anti_entropy::{HandOver, PAGE_ENTRIES, Unreadable, name_of_object};
 
 impl DiskOpener<'_> {
     /// Gives the members whatever they lack of the keys in `store`, which is that of the lost `disk`.
@@ -62,7 +62,7 @@ impl DiskOpener<'_> {
         {
             hand_over.earlier = pass.unreadable.clone();
             if pass.frees_the_disk(&map) && hand_over.keeps_all_as_before().await {
-                pass.spare_the_unreadable(label)?;
+                self.spare_the_unreadable(&pass, label)?;
             }
         }
         let (heard, has_no_notes) = match read_notes(store).await {
@@ -121,7 +121,20 @@ impl DiskOpener<'_> {
             return Err(OpenFailure::Kept(disk));
         }
         tracing::info!(path = "lost-disk-redundant", "the members have all that {disk} can read");
-        pass.spare_the_unreadable(label).map(|()| pass)
+        self.spare_the_unreadable(&pass, label).map(|()| pass)
+    }
+
+    fn spare_the_unreadable(&self, pass: &Pass, label: DiskId) -> Result<(), OpenFailure> {
+        let kept = pass.unreadable.as_ref();
+        let Some(key) = kept.and_then(|it| it.keys().find(|key| !self.is_given_up(key))) else {
+            return Ok(());
+        };
+        let (kept, name) = (kept.map(|it| it.describe()), name_of_object(&pass.began, key));
+        Err(OpenFailure::MayBeReadAgain(format!(
+            "{label} is out of use and is not formatted: {}, or run `replace` with `--give-up` and \
+             each name, such as {name:?}, or put a blank drive in its place",
+            kept.unwrap_or_default()
+        )))
     }
 }
 
@@ -175,13 +188,6 @@ impl Pass {
             |id: &PartitionId| (id.0..map.partition_count()).step_by(step).map(PartitionId);
         !self.partitions.iter().flat_map(pieces).any(|id| self.leaves_pending(map, id))
             && (self.is_readable || map.may_erase(self.disk))
-    }
-
-    fn spare_the_unreadable(&self, label: DiskId) -> Result<(), OpenFailure> {
-        let Some(kept) = self.unreadable.as_ref().map(|it| it.describe()) else { return Ok(()) };
-        Err(OpenFailure::MayBeReadAgain(format!(
-            "{label} is out of use and is not formatted: {kept}, or put a blank drive in its place"
-        )))
     }
 
     fn leaves_pending(&self, map: &Map, id: PartitionId) -> bool {

@@ -63,8 +63,25 @@ pub enum Format {
     Never,
     /// A blank device.
     Blank,
-    /// Also one that has failed, was forgotten, or holds something else.
+    /// Also a lost or forgotten disk of this cluster that has handed over.
+    Own,
+    /// Also one that cannot be read, or holds something else.
     Anything,
+}
+
+/// What an operator lets one attempt to open a device overwrite.
+#[derive(Debug, Clone)]
+pub struct Leave {
+    /// Which kinds of contents.
+    pub format: Format,
+    /// The objects, as `BUCKET/KEY`, of which it may have the last good copy and yet be erased.
+    pub given_up: Vec<String>,
+}
+
+impl From<Format> for Leave {
+    fn from(format: Format) -> Self {
+        Self { format, given_up: Vec::new() }
+    }
 }
 
 /// What a node is doing with a device.
@@ -112,8 +129,6 @@ pub struct Slot {
     pub is_foreign: bool,
     /// Whether it had then been failing for as long as a silent disk is waited for.
     has_long_failed: bool,
-    /// Since when a device that had a disk has read as zeros. It outlasts tasks and devices.
-    blank_since: Option<crate::Instant>,
     /// The disk whose label was found there.
     pub label: Option<DiskId>,
     /// Whether it has given way to another path with the same label.
@@ -254,14 +269,18 @@ impl Host {
     /// Opens one more disk, in the background. Nothing happens if its path is in use, or is still
     /// being tried.
     pub fn add_disk(self: &Arc<Self>, spec: DiskSpec) {
-        self.occupy(spec, Format::Never);
+        self.occupy(spec, Format::Never.into());
     }
 
     /// Like [`add_disk`](Self::add_disk), with an operator's leave to format it this once. Gives
     /// what came of the first attempt.
-    pub async fn admit_disk(self: &Arc<Self>, spec: DiskSpec, leave: Format) -> DiskState {
+    pub async fn admit_disk(
+        self: &Arc<Self>,
+        spec: DiskSpec,
+        leave: impl Into<Leave>,
+    ) -> DiskState {
         let path = spec.path.clone();
-        self.occupy(spec, leave);
+        self.occupy(spec, leave.into());
         self.slots.until(|slots| slots[&path].state != DiskState::Opening).await;
         self.slots.read(|slots| slots[&path].state.clone())
     }
@@ -292,7 +311,7 @@ impl Host {
     /// Has the lost disk at `path` hand over once more, if it has been left alone.
     pub(super) fn examine_again(self: &Arc<Self>, path: &str) {
         if let Some(spec) = self.slots.update(|slots| slots.get_mut(path)?.spare.take()) {
-            self.occupy(DiskSpec { format: Format::Never, ..spec }, Format::Never);
+            self.occupy(DiskSpec { format: Format::Never, ..spec }, Format::Never.into());
         }
     }
 
@@ -312,19 +331,16 @@ impl Host {
         });
     }
 
-    fn occupy(self: &Arc<Self>, spec: DiskSpec, leave: Format) {
+    fn occupy(self: &Arc<Self>, spec: DiskSpec, leave: Leave) {
         let vacant = self.slots.update(|slots| {
             let vacant = slots.get(&spec.path).is_none_or(|slot| !slot.has_task);
             if vacant {
-                // Only leave to erase this very path says that what was on it is not wanted.
-                let earlier = slots.get(&spec.path).filter(|_| leave < Format::Anything);
                 let slot = Slot {
                     state: DiskState::Opening,
                     examined: false,
                     is_failing: false,
                     is_foreign: false,
                     has_long_failed: false,
-                    blank_since: earlier.and_then(|it| it.blank_since),
                     label: None,
                     is_second_copy: false,
                     diverged: None,
@@ -356,7 +372,7 @@ impl Host {
         })
     }
 
-    async fn keep(self: Arc<Self>, spec: DiskSpec, leave: Format) {
+    async fn keep(self: Arc<Self>, spec: DiskSpec, leave: Leave) {
         self.phase.until(|phase| *phase >= Phase::Running).await;
         let mut opener = DiskOpener::new(&self, &spec, leave);
         let (mut backoff, mut failing_since) = (self.upkeep.backoff(), None);

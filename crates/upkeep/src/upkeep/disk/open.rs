@@ -19,7 +19,7 @@ use tokio::sync::mpsc;
 use super::diverged::Divergence;
 use super::kept::Pass;
 use super::watchdog::Watchdog;
-use super::{DiskSpec, Format, label};
+use super::{DiskSpec, Format, Leave, label};
 use crate::follower::ProposeError;
 use crate::recovery::{FloorNotes, Stamp};
 use crate::upkeep::Host;
@@ -107,7 +107,7 @@ struct Unusable {
 /// What formatting a device would destroy.
 enum Remains {
     Nothing,
-    /// What cannot be read may be any of the disks that were lost at its path.
+    /// What cannot be read may be any disk that is missing.
     Unreadable,
     HandedOver(Pass),
 }
@@ -119,6 +119,8 @@ pub struct DiskOpener<'a> {
     pub format: Format,
     /// That leave, apart from the settings.
     leave: Format,
+    /// The objects whose last good copies it may erase, as `BUCKET/KEY`.
+    given_up: Vec<String>,
     /// The rebuild of the map under which the disk's history was last looked at.
     pub examined_under: Mutex<Epoch>,
     /// Of the earlier stores on this device whose requests may not all have ended.
@@ -129,11 +131,11 @@ pub struct DiskOpener<'a> {
 }
 
 impl<'a> DiskOpener<'a> {
-    pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec, leave: Format) -> Self {
-        let has_seen_a_disk = host.slots.read(|it| it[&spec.path].blank_since.is_some()).into();
-        let (examined_under, earlier) = Default::default();
+    pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec, leave: Leave) -> Self {
+        let Leave { format: leave, given_up } = leave;
+        let (examined_under, earlier, has_seen_a_disk) = Default::default();
         let format = spec.format.max(leave);
-        Self { host, spec, format, leave, examined_under, earlier, has_seen_a_disk }
+        Self { host, spec, format, leave, given_up, examined_under, earlier, has_seen_a_disk }
     }
 
     pub async fn attempt(&mut self) -> Result<ReadyDisk, OpenFailure> {
@@ -142,6 +144,7 @@ impl<'a> DiskOpener<'a> {
             outcome = Box::pin(self.hand_over_if_unwritable()).await.and(outcome);
         }
         (self.format, self.leave) = (self.format.min(self.spec.format), Format::Never);
+        self.given_up.clear();
         outcome.inspect(|_| self.format = self.spec.format)
     }
 
@@ -150,7 +153,10 @@ impl<'a> DiskOpener<'a> {
         // while there is no registry to tell.
         *self.examined_under.get_mut() = self.host.follower().refresh().await?.rebuilt_at();
         let waited = self.host.trust().waits();
-        let started = self.start(Start::Existing).await.map_err(|it| self.doubt_blankness(it));
+        // Only a write shows whether a drive is blank, and any drive but these may be somebody else's.
+        let is_ours = *self.has_seen_a_disk.lock() || self.leave > Format::Never;
+        let start = if is_ours { Start::ExistingOrBlank } else { Start::Existing };
+        let started = self.start(start).await;
         let cluster = self.host.node.map().cluster();
         let disk = started.as_ref().ok().and_then(|it| label::read(it.opened.label, cluster));
         let is_failing = matches!(started, Err(OpenError::Io(_)));
@@ -192,7 +198,10 @@ impl<'a> DiskOpener<'a> {
             }
             (Ok(candidate), None) => {
                 candidate.store.close().await.ok();
-                foreign("it belongs to another cluster; check the path".into())?
+                foreign(
+                    "it belongs to another cluster; check the path, or `replace` it to erase it"
+                        .into(),
+                )?
             }
             (Err(error), _) => match error {
                 OpenError::Blank => unusable(Loss::Blank, Format::Blank, error.to_string()),
@@ -223,21 +232,6 @@ impl<'a> DiskOpener<'a> {
         })
     }
 
-    /// A drive that turns blank while it is open may only read as zeros for a while. So it counts as
-    /// failing at first.
-    fn doubt_blankness(&self, error: OpenError) -> OpenError {
-        let (now, patience) = (self.host.node.now(), self.host.upkeep.blank_after);
-        let is_recent = || {
-            let mut since = now;
-            self.host.update_slot(&self.spec.path, |it| since = *it.blank_since.get_or_insert(now));
-            now - since < patience
-        };
-        match error == OpenError::Blank && *self.has_seen_a_disk.lock() && is_recent() {
-            true => OpenError::reads_as_zeros(),
-            false => error,
-        }
-    }
-
     /// Has the partitions of a disk that keeps failing to open rebuilt. However long that lasts, the
     /// disk may be intact, so it is never lost for it.
     async fn give_up_if_silent(&self) {
@@ -253,7 +247,7 @@ impl<'a> DiskOpener<'a> {
         *self.has_seen_a_disk.lock() |= disk.is_some();
         self.host.update_slot(&self.spec.path, |slot| {
             (slot.examined, slot.label, slot.is_second_copy) = (true, disk, false);
-            (slot.diverged, slot.blank_since) = (None, slot.blank_since.filter(|_| disk.is_none()));
+            slot.diverged = None;
         });
     }
 
@@ -314,7 +308,7 @@ impl<'a> DiskOpener<'a> {
         // The members may be waiting for the disk that was here since, and this one for them.
         self.lose_displaced(Loss::Blank).await?;
         let remains = Remains::HandedOver(self.hand_over(disk, disk, store).await?);
-        Ok(Unusable { remains, loss: Loss::Blank, needs: Format::Anything, reason })
+        Ok(Unusable { remains, loss: Loss::Blank, needs: Format::Own, reason })
     }
 
     /// Comes before anything is held against a disk, which a twin of this node may be serving.

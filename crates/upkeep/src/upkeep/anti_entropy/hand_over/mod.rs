@@ -37,7 +37,7 @@ pub(in crate::upkeep) use self::facts::{is_there, live_members};
 use self::settle::Fate;
 use self::silent::Silent;
 use self::unreadable::KeptCopy;
-pub use self::unreadable::Unreadable;
+pub use self::unreadable::{Unreadable, name_of_object};
 use super::passed_over::VettedNames;
 use crate::key;
 use crate::upkeep::Host;

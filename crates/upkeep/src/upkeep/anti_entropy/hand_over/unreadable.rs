@@ -55,7 +55,21 @@ pub struct Unreadable {
     finished: BTreeSet<PartitionId>,
 }
 
+/// How an operator names the object that `key` belongs to: `BUCKET/KEY`. A bucket that has been removed
+/// goes by its number.
+pub fn name_of_object(map: &Map, key: &[u8]) -> String {
+    let Some(Parsed { bucket, name, .. }) = Parsed::of(key) else {
+        return key.escape_ascii().to_string();
+    };
+    let bucket = map.bucket(bucket).map_or_else(|| bucket.to_string(), |it| it.name.to_string());
+    format!("{bucket}/{}", String::from_utf8_lossy(name))
+}
+
 impl Unreadable {
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.copies.keys()
+    }
+
     pub fn partitions(&self) -> impl Iterator<Item = PartitionId> {
         self.copies.keys().filter_map(|key| key::partition(&self.began, key))
     }

@@ -1,14 +1,21 @@
 //! Whether a device that is to be formatted may have the last good copy of anything.
+//!
+//! A blank drive has none, and one that can be read hands over. Any other is formatted only once
+//! it is proved needless, whichever of the missing disks it is: their partitions have members with
+//! every write, those have read all their copies back, and no member has damage.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
-use cairn_map::{Disk, DiskId, Map};
+use cairn_map::{Disk, DiskId, Epoch, Map, PartitionId, Presence};
 use cairn_store::{Key, Stat};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{DiskOpener, OpenFailure, Remains};
-use crate::message::{Answer, Listing, Question, Selection, Slices};
-use crate::upkeep::anti_entropy::live_members;
+use crate::key::{self, Kind};
+use crate::message::{Answer, Listing, Question, Slices};
+use crate::upkeep::anti_entropy::{live_members, name_of_object};
+use crate::upkeep::disk::Format;
 use crate::upkeep::disk::kept::Pass;
 
 /// Few, as the members serve clients meanwhile.
@@ -20,20 +27,46 @@ impl DiskOpener<'_> {
         let wanted = match remains {
             Remains::Nothing => None,
             Remains::Unreadable => {
-                self.lost_here(map).map(|it| it.id).find(|&it| !map.may_erase(it))
+                let mut wanted = self.suspects(remains, map);
+                wanted.retain(|it| !map.is_needless(it));
+                let was_here = |it: &&&Disk| {
+                    it.is_lost() && it.node == self.host.id() && it.path == self.spec.path
+                };
+                match (wanted.iter().find(was_here), wanted.first()) {
+                    (None, Some(other)) => return Err(self.may_be(other.id)),
+                    (here, _) => here.map(|it| it.id),
+                }
             }
             Remains::HandedOver(pass) => (!pass.frees_the_disk(map)).then_some(pass.disk),
         };
         wanted.map_or(Ok(()), |disk| Err(OpenFailure::Kept(disk)))
     }
 
-    fn lost_here<'m>(&self, map: &'m Map) -> impl Iterator<Item = &'m Disk> {
-        map.disks_of(self.host.id()).filter(|it| it.is_lost() && it.path == self.spec.path)
+    /// The disks of the map that the device may be. Its path shows nothing, as drives change paths at a
+    /// reboot, and are moved out of dead machines.
+    fn suspects<'m>(&self, remains: &Remains, map: &'m Map) -> Vec<&'m Disk> {
+        if let Remains::HandedOver(pass) = remains {
+            return Vec::from_iter(map.disk(pass.disk));
+        }
+        let found = self.host.slots.read(|slots| {
+            let others = slots.iter().filter(|(path, _)| **path != self.spec.path);
+            Vec::from_iter(others.filter_map(|(_, slot)| slot.label))
+        });
+        let is_missing = |it: &&Disk| {
+            (it.presence != Presence::Up || it.node == self.host.id()) && !found.contains(&it.id)
+        };
+        map.disks().filter(|it| it.opened_at > Epoch(0)).filter(is_missing).collect()
+    }
+
+    /// The partitions in which one of those has a seat. Where another disk has taken the seat, it has
+    /// copied every object, and so has met any rot.
+    fn exposed(&self, remains: &Remains, map: &Map) -> BTreeSet<PartitionId> {
+        self.suspects(remains, map).iter().flat_map(|it| it.partitions.iter()).collect()
     }
 
     /// A disk that could not go through all its keys may have the last good copy of what is damaged on a
-    /// member, and its own fault may pass. That may be in any partition, as the map forgets a lost
-    /// disk once others have its seats.
+    /// member, and its own fault may pass. Known damage counts in any partition, as the map forgets a
+    /// lost disk once others have its seats.
     pub(super) async fn keep_while_members_are_damaged(
         &self,
         remains: &Remains,
@@ -42,45 +75,59 @@ impl DiskOpener<'_> {
         {
             return Ok(());
         }
-        let (reports, map) = (self.host.reports().await?, self.host.node.map());
-        let members = BTreeSet::from_iter(map.partitions().flat_map(|it| live_members(&map, it.0)));
-        let mut reports = reports.iter().flat_map(|(_, report)| &report.disks);
-        if let Some(report) = reports.find(|it| it.damaged > 0 && members.contains(&it.disk)) {
-            return Err(damaged_on(report.disk));
-        }
         self.host.update_slot(&self.spec.path, |slot| slot.awaits_members = true);
-        let outcome = self.have_members_read(&map).await;
+        let outcome = self.have_members_read(remains).await;
         self.host.update_slot(&self.spec.path, |slot| slot.awaits_members = false);
         outcome
     }
 
-    /// A report knows nothing of rot that nobody has met. Where another disk has taken the seat, it has
-    /// copied every object, and so has met any.
-    async fn have_members_read(&self, map: &Map) -> Result<(), OpenFailure> {
-        let mut shares = BTreeMap::<_, Selection>::new();
-        for id in BTreeSet::from_iter(self.lost_here(map).flat_map(|it| it.partitions.iter())) {
-            for member in live_members(map, id) {
-                shares.entry(member).or_default().push((id, Slices::ALL));
+    async fn have_members_read(&self, remains: &Remains) -> Result<(), OpenFailure> {
+        let map = self.host.node.map();
+        let reports = self.host.reports().await?;
+        let reports = reports.iter().flat_map(|(_, report)| &report.disks);
+        let damaged = Vec::from_iter(reports.filter(|it| it.damaged > 0).map(|it| it.disk));
+        let suspects = Vec::from_iter(self.suspects(remains, &map).iter().map(|it| it.id));
+        let (exposed, mut shares) = (self.exposed(remains, &map), BTreeMap::<_, Vec<_>>::new());
+        for (id, _) in map.partitions() {
+            let is_asked = |member: &DiskId| {
+                damaged.contains(member) || (exposed.contains(&id) && !suspects.contains(member))
+            };
+            for member in live_members(&map, id).into_iter().filter(is_asked) {
+                shares.entry(member).or_default().push(id);
             }
         }
-        let read = |(member, slices)| self.have_share_read(map, map.seated(member), slices);
+        let read = |(member, share)| self.have_share_read(remains, &map, map.seated(member), share);
         stream::iter(shares).map(Ok).try_for_each_concurrent(MEMBERS_AT_ONCE, read).await
     }
 
+    /// Looks for known damage in the whole `share`, and for rot where it is still exposed.
     async fn have_share_read(
         &self,
+        remains: &Remains,
         map: &Map,
         member: &Disk,
-        slices: Selection,
+        share: Vec<PartitionId>,
     ) -> Result<(), OpenFailure> {
         let (disk, partition_count) = (member.id, map.partition_count());
+        let slices = Vec::from_iter(share.into_iter().map(|id| (id, Slices::ALL)));
         let mut next = Some(Listing::All(Key::new()));
         while let Some(listing) = next {
+            // Before the listing, which then shows what a rebuild that has ended has met.
+            let now = self.host.node.map();
+            let exposed = self.exposed(remains, &now);
             let list = Question::List { disk, partition_count, slices: slices.clone(), listing };
-            let Some(Answer::Entries((entries, rest))) = self.host.ask(member.node, list).await
+            let Some(Answer::Entries((mut entries, rest))) = self.host.ask(member.node, list).await
             else {
-                return Err(unread_on(disk));
+                return Err(self.unread_on(disk));
             };
+            // Clients lose nothing with a claim, and it takes three members to replace a damaged one.
+            entries.retain(|(key, _)| !Kind::Claim.is_kind_of(key) && !self.is_given_up(key));
+            if let Some((key, _)) = entries.iter().find(|(_, stat)| stat.is_damaged()) {
+                return Err(self.damaged_on(disk, key));
+            }
+            entries.retain(|(key, _)| {
+                key::partition(&now, key).is_some_and(|it| exposed.contains(&it))
+            });
             let read = |(key, stat)| self.have_object_read(member, key, stat);
             stream::iter(entries).map(Ok).try_for_each_concurrent(OBJECTS_AT_ONCE, read).await?;
             next = rest;
@@ -96,7 +143,7 @@ impl DiskOpener<'_> {
     ) -> Result<(), OpenFailure> {
         let (host, disk) = (self.host, member.id);
         if host.slots.read(|slots| slots[&self.spec.path].is_released()) {
-            return Err(unread_on(disk));
+            return Err(self.unread_on(disk));
         }
         let mut next = listed.object.map(|_| 0);
         while let Some(offset) = next {
@@ -109,28 +156,48 @@ impl DiskOpener<'_> {
             return Ok(());
         }
         // A client may have deleted it since.
-        match host.ask(member.node, Question::LookUp { disk, keys: vec![key] }).await {
+        match host.ask(member.node, Question::LookUp { disk, keys: vec![key.clone()] }).await {
             Some(Answer::Stats(now)) => match now.first().copied().flatten() {
-                Some(now) if now.is_damaged() => Err(damaged_on(disk)),
-                Some(now) if now.version == listed.version => Err(unread_on(disk)),
+                Some(now) if now.is_damaged() => Err(self.damaged_on(disk, &key)),
+                Some(now) if now.version == listed.version => Err(self.unread_on(disk)),
                 _ => Ok(()),
             },
-            _ => Err(unread_on(disk)),
+            _ => Err(self.unread_on(disk)),
         }
     }
-}
 
-fn damaged_on(member: DiskId) -> OpenFailure {
-    OpenFailure::Lasting(format!(
-        "it was not formatted, as it may have the last good copy of what is damaged on {member}; \
-         mend its fault and restart this node, or try again once those objects are repaired or \
-         deleted, or put a blank drive in its place"
-    ))
-}
+    /// Whether the operator has said that this drive's copy of the object of `key` is not wanted.
+    pub(in crate::upkeep::disk) fn is_given_up(&self, key: &[u8]) -> bool {
+        !self.given_up.is_empty()
+            && self.given_up.contains(&name_of_object(&self.host.node.map(), key))
+    }
 
-fn unread_on(member: DiskId) -> OpenFailure {
-    OpenFailure::Lasting(format!(
-        "it was not formatted, as {member} did not read all its own copies; try again, or put a new \
-         drive in its place"
-    ))
+    fn damaged_on(&self, member: DiskId, key: &[u8]) -> OpenFailure {
+        let name = name_of_object(&self.host.node.map(), key);
+        self.refuse(format_args!(
+            "it may have the last good copy of what is damaged on {member}: {name:?}; mend its \
+             fault and restart this node, or try again once that is repaired or deleted, or run \
+             `replace` with `--give-up` and that name"
+        ))
+    }
+
+    fn may_be(&self, disk: DiskId) -> OpenFailure {
+        self.refuse(format_args!(
+            "it may be {disk}, which is missing and may have the last copy of some writes; try \
+             again once that disk is back or rebuilt"
+        ))
+    }
+
+    fn unread_on(&self, member: DiskId) -> OpenFailure {
+        self.refuse(format_args!("{member} did not read all its own copies; try again"))
+    }
+
+    fn refuse(&self, why: fmt::Arguments) -> OpenFailure {
+        let reason = format!("it was not formatted, as {why}, or put a blank drive in its place");
+        match self.leave {
+            Format::Anything => OpenFailure::Lasting(reason),
+            // No operator has asked, so none would ask again.
+            _ => OpenFailure::Unreadable(reason),
+        }
+    }
 }

@@ -15,15 +15,7 @@ impl DiskOpener<'_> {
             return Err(OpenFailure::Lasting(unusable.reason));
         }
         self.keep_if_wanted(&unusable.remains, &self.host.node.map())?;
-        if self.format == Format::Anything {
-            match self.keep_while_members_are_damaged(&unusable.remains).await {
-                // No operator has asked, so none would ask again.
-                Err(OpenFailure::Lasting(reason)) if self.leave < Format::Anything => {
-                    return Err(OpenFailure::Unreadable(reason));
-                }
-                outcome => outcome?,
-            }
-        }
+        self.keep_while_members_are_damaged(&unusable.remains).await?;
         if let Some(hazard) = self.spec.device.hazard() {
             return Err(OpenFailure::Lasting(format!("it was not formatted: {hazard}")));
         }
@@ -87,7 +79,7 @@ impl DiskOpener<'_> {
         tracing::info!(path = "format", "formatting {path} as {disk}");
         let label = label::write(map.cluster(), disk);
         let start = match needs {
-            Format::Anything => Start::Format { label, geometry: *geometry },
+            Format::Own | Format::Anything => Start::Format { label, geometry: *geometry },
             _ => Start::FormatBlank { label, geometry: *geometry },
         };
         let started = self.start(start).await;
