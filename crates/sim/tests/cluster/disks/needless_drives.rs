@@ -1,7 +1,7 @@
 //! A drive that cannot be read is formatted only if it is proved needless, or an operator overrules.
 
 use cairn_cluster::key::{self, Kind};
-use cairn_disk::Image;
+use cairn_disk::{Faults, Image};
 use cairn_map::NodeId;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Layout, ms, until, until_nothing};
@@ -120,11 +120,14 @@ fn a_damaged_claim_does_not_keep_a_lost_disk_from_being_formatted() {
 }
 
 #[test]
-fn a_drive_that_is_wiped_in_use_is_formatted_unasked() {
+fn a_drive_that_fails_and_comes_back_blank_is_formatted_unasked() {
     holds_uncached(async |stage| {
         let (old, value) = (stage.disk(A).id, stage.client(READER).get(KEY).await);
-        stage.machine(A).drives()[0].disk().swap_medium(Image::default());
-        stage.probe().await;
+        let drive = stage.machine(A).drives().remove(0);
+        drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
+        until("A has noticed", || stage.machine(A).replicas().is_empty()).await?;
+        drive.disk().roll_back(Image::default());
+        drive.disk().set_faults(Faults::default());
         until("it has been formatted", || stage.disk(A).id != old).await?;
         stage.until_whole().await?;
         assert_eq!(stage.client(READER).get(KEY).await, value);

@@ -243,7 +243,7 @@ fn misread_and_format(misreading: Misreading, leave: Format, adjust: fn(&mut Lay
         sleep(ms(5000)).await;
         match leave {
             Format::Never => {}
-            Format::Blank => stage.machine(A).admit_drive(0, leave).await,
+            Format::Blank | Format::Own => stage.machine(A).admit_drive(0, leave).await,
             Format::Anything => stage.machine(A).offer_drives(),
         }
         sleep(ms(3000)).await;
