@@ -126,7 +126,7 @@ fn a_drive_that_fails_and_comes_back_blank_is_formatted_unasked() {
         let drive = stage.machine(A).drives().remove(0);
         drive.disk().set_faults(Faults { failed: true, ..Faults::default() });
         until("A has noticed", || stage.machine(A).replicas().is_empty()).await?;
-        drive.disk().roll_back(Image::default());
+        drive.disk().swap_medium(Image::default());
         drive.disk().set_faults(Faults::default());
         until("it has been formatted", || stage.disk(A).id != old).await?;
         stage.until_whole().await?;
