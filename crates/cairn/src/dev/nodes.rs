@@ -144,13 +144,27 @@ impl DevNode<'_> {
                 tracing::warn!("still waiting for {}: {why}", self.entry.name);
                 // That may need an operator, whose commands need cluster.json.
                 let needs = [Unready::NoQuorum.to_string(), "rebuild".into(), "master key".into()];
-                if needs.iter().any(|words| why.to_string().contains(words)) {
+                if needs.iter().any(|words| why.to_string().contains(words))
+                    || self.awaits_replace().await?
+                {
                     return Ok(());
                 }
                 complained = Instant::now();
             }
             sleep(POLL_EVERY).await;
         }
+    }
+
+    /// Whether some node has a drive that it formats only when told to. If so, it says which.
+    async fn awaits_replace(&self) -> Result<bool> {
+        let client = self.admin.clone();
+        let nodes =
+            spawn_blocking(move || client.status()).await?.into_iter().flat_map(|it| it.nodes);
+        let mut disks = nodes.flat_map(|it| it.disks).filter_map(|it| Some((it.path, it.problem?)));
+        let refused = disks.find(|(_, problem)| problem.contains("replace"));
+        Ok(refused
+            .inspect(|(path, problem)| tracing::warn!("{}: {problem}", path.display()))
+            .is_some())
     }
 
     fn end_of_log(&self) -> String {

@@ -97,7 +97,8 @@ impl Cluster {
         cluster
     }
 
-    fn empty() -> Self {
+    /// A folder with nothing in it.
+    pub fn empty() -> Self {
         // Beside the build, because a temporary folder may be in memory, which has no direct I/O.
         let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         Self {

@@ -8,6 +8,8 @@ use std::process::Command;
 use crate::disks::{says, wait_until_in_service};
 use crate::harness::{Cluster, Signal, succeeded};
 
+const THEIRS: &[u8] = b"the start of somebody's file system";
+
 /// A loop device, which is detached when this is dropped.
 struct LoopDevice(PathBuf);
 
@@ -29,7 +31,6 @@ impl Drop for LoopDevice {
 
 #[test]
 fn dev_formats_a_blank_device_or_its_own_unasked_and_a_foreign_one_only_when_told() {
-    const THEIRS: &[u8] = b"the start of somebody's file system";
     let mut cluster = Cluster::dev(&[]);
     let device = |name, start| LoopDevice::over(&cluster.folder().join(name), start);
     let (blank, foreign) = match (device("blank", &[][..]), device("foreign", THEIRS)) {
@@ -62,4 +63,21 @@ fn dev_formats_a_blank_device_or_its_own_unasked_and_a_foreign_one_only_when_tol
     cluster.start(2);
     wait_until_in_service(&cluster, &first);
     assert!(id(&cluster) > Some(lost));
+}
+
+#[test]
+fn a_new_cluster_that_lacks_a_foreign_device_can_be_told_to_format_it() {
+    let mut cluster = Cluster::empty();
+    let device = match LoopDevice::over(&cluster.folder().join("foreign"), THEIRS) {
+        Ok(device) => device,
+        Err(why) => return eprintln!("skipped, with no loop devices: {why}"),
+    };
+    fs::create_dir(cluster.folder().join("n3")).unwrap();
+    symlink(&device.0, cluster.folder().join("n3/disk1")).unwrap();
+    cluster.start_dev(&["--disks", "1", "--disk-size", "256MiB"]);
+    let log = fs::read_to_string(cluster.folder().join("dev.log")).unwrap();
+    assert!(log.contains("n3/disk1: this is not a Cairn disk"), "{log}");
+    let path = cluster.manifest.nodes[2].disks[0].to_str().unwrap();
+    cluster.admin(&["replace", "n3", path, "--yes"]).unwrap();
+    cluster.wait_until_whole();
 }
