@@ -37,6 +37,9 @@ UNCOPIED_SETTINGS = {
     "lifecycle rules": ("get_bucket_lifecycle_configuration", "Rules"),
     "the bucket's tags": ("get_bucket_tagging", "TagSet"),
     "default encryption": ("get_bucket_encryption", "ServerSideEncryptionConfiguration"),
+    "the bucket's policy": ("get_bucket_policy", "Policy"),
+    "the public access block": ("get_public_access_block", "PublicAccessBlockConfiguration"),
+    "ownership controls": ("get_bucket_ownership_controls", "OwnershipControls"),
 }
 MAX_METADATA_BYTES = 2048
 # A longer body waits in a temporary file, so that its request can be sent again.

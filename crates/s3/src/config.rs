@@ -37,6 +37,9 @@ pub struct Config {
     /// The addresses of proxies that hold an upload back until it is whole, and say in `X-Forwarded-Age`
     /// for how long. From anybody else that header could revive an expired link.
     pub buffering_proxies: Vec<IpAddr>,
+    /// The addresses of proxies that always set `X-Forwarded-Proto` and `X-Forwarded-Tls-Version`. From
+    /// anybody else those could get round a policy that demands TLS.
+    pub trusted_proxies: Vec<IpAddr>,
     /// A connection beyond this many takes the place of one that keeps the node waiting.
     pub max_connections: u32,
     /// The same for the connections of one address.
@@ -60,6 +63,7 @@ impl Default for Config {
             domain: None,
             presigned_v2: None,
             buffering_proxies: Vec::new(),
+            trusted_proxies: Vec::new(),
             max_connections: 8192,
             max_connections_per_address: 6144,
             client_memory_mib: 1024,

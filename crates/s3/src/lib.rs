@@ -49,9 +49,11 @@ pub use access_log::AccessLog;
 pub use clients::{Clients, Connection, Limits};
 pub use config::{Config, ConfigError};
 pub use description::{ObjectDescription, PutBack};
-pub use guard::{Hosts, MAX_SKEW_S, host_to_list};
+pub use guard::{
+    Hosts, MAX_SKEW_S, check_key_policy, has_lost_an_allow, host_to_list, key_policy, publicity,
+};
 pub use listener::{GRACE, Handler, Listener};
 pub use metadata::plain_metadata;
-pub use operations::decode_tags;
 pub use operations::is_valid_bucket_name;
+pub use operations::{decode_tags, is_kept_private};
 pub use server::Server;

@@ -273,6 +273,19 @@ pub enum Command {
         /// The bucket's name, or '*'
         bucket: String,
     },
+    /// Gives a key a policy in IAM's language, which allows and forbids more than its rights say
+    SetPolicy {
+        /// The key's id
+        id: String,
+        /// A file with the JSON, which may be /dev/stdin
+        #[arg(value_name = "FILE", value_parser = read_text)]
+        policy: String,
+    },
+    /// Takes a key's policy away, with all that it allowed and forbade
+    RemovePolicy {
+        /// The key's id
+        id: String,
+    },
     /// Says whether a key may create buckets
     MayCreateBuckets {
         /// The key's id
@@ -304,9 +317,14 @@ pub struct Secret(pub(crate) String);
 
 impl Secret {
     fn read(path: &str) -> std::io::Result<Self> {
-        let text = std::io::read_to_string(std::io::Read::take(std::fs::File::open(path)?, 4096))?;
-        Ok(Self(text.trim_start_matches('\u{feff}').trim().into()))
+        read_text(path).map(Self)
     }
+}
+
+/// No more is read than any command takes.
+fn read_text(path: &str) -> std::io::Result<String> {
+    let text = std::io::read_to_string(std::io::Read::take(std::fs::File::open(path)?, 64 << 10))?;
+    Ok(text.trim_start_matches('\u{feff}').trim().into())
 }
 
 impl fmt::Debug for Secret {
@@ -427,6 +445,9 @@ pub struct KeyStatus {
     /// For each bucket on only a part of which it has that right, how those names begin.
     #[serde(default)]
     pub prefixes: BTreeMap<String, Vec<String>>,
+    /// What is in force of its policy, as JSON.
+    #[serde(default)]
+    pub policy: Option<String>,
     /// When it stops working, as in RFC 3339, if ever.
     #[serde(default)]
     pub expires: Option<String>,

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use cairn_map::{Change, Map, SavedSettings};
+use cairn_map::{Change, Map, SavedSettings, Topic};
 use serde::{Deserialize, Serialize};
 
 use super::{Answer, Shared, unavailable};
@@ -43,6 +43,22 @@ pub(super) fn lost_rules_warning(map: &Map) -> Option<String> {
             "a restore has lost the lifecycle rules of {names}, so no unfinished upload expires \
              there; put or delete the rules, or run `cairn admin restore-settings` if you have not \
              yet. That ends this only if its file has rules for them"
+        )
+    })
+}
+
+/// Names the policies whose `Allow` a restore has turned off.
+pub(super) fn lost_policies_warning(map: &Map) -> Option<String> {
+    let of_buckets = map.buckets().map(|it| (it.name.as_str(), Topic::BucketPolicy(it.id)));
+    let of_keys = map.access_keys().map(|it| (it.id.as_str(), Topic::KeyPolicy(it.id.clone())));
+    let lost = of_buckets
+        .chain(of_keys)
+        .filter(|it| map.terms(&it.1).is_some_and(|it| cairn_s3::has_lost_an_allow(&it)));
+    let names = Vec::from_iter(lost.map(|it| it.0)).join(", ");
+    (!names.is_empty()).then(|| {
+        format!(
+            "since a restore, the policies of {names} forbid what they did and allow nothing; set them \
+             again, or run `cairn admin restore-settings`"
         )
     })
 }

@@ -36,9 +36,10 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     let drained = map.disks().filter(|disk| disk.draining && disk.presence == Presence::Up);
     let to_hand_over: usize = drained.map(|disk| disk.leftover.len()).sum();
     let buckets_that_are = |kinds: &[Public]| {
-        let found = map.buckets().filter(|it| kinds.contains(&it.settings.public_read));
+        let found = map.buckets().filter(|it| kinds.contains(&cairn_s3::publicity(&map, it)));
         found.map(|it| it.name.clone()).collect()
     };
+    warnings.extend(super::settings::lost_policies_warning(&map));
     warnings.extend(super::hosts::warning(&map));
     warnings.extend(service::room_warning(&nodes));
     warnings.extend(super::settings::lost_rules_warning(&map));

@@ -360,6 +360,8 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::CreateBucket { .. }
         | Command::Grant { .. }
         | Command::ImportKey { .. }
+        | Command::SetPolicy { .. }
+        | Command::RemovePolicy { .. }
         | Command::SetPublic { .. }
         | Command::SetQuota { .. }
         | Command::Withdraw { .. }

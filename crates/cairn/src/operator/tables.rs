@@ -219,8 +219,10 @@ pub fn keys(keys: &[KeyStatus]) -> String {
             Some(prefixes) => format!("{right} {bucket} under {prefixes:?}"),
             None => format!("{right} {bucket}"),
         });
-        let all: Vec<_> =
-            rights.chain(key.creates_buckets.then(|| "create buckets".into())).collect();
+        let all: Vec<_> = rights
+            .chain(key.creates_buckets.then(|| "create buckets".into()))
+            .chain(key.policy.iter().map(|_| "a policy (see --json)".into()))
+            .collect();
         vec![
             key.id.clone(),
             key.name.clone(),

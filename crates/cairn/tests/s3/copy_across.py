@@ -133,5 +133,5 @@ class LeftBehind(unittest.TestCase):
         done = subprocess.run(documented_commands()[-1], check=False, cwd=REPOSITORY, capture_output=True, text=True)
         self.assertEqual((done.stdout.strip(), done.returncode), ("1 copied, 0 unchanged, 0 deleted, 2 failed", 1), done.stderr)
         self.assertRegex(done.stderr, "deeds: not copied: versioning; lifecycle rules; the bucket's tags; Object Lock.* not current")
-        self.assertIn("limited: not copied: `set-public unlisted`; `set-quota 1024B`", done.stderr)
+        self.assertIn("limited: not copied: the bucket's policy; `set-public unlisted`; `set-quota 1024B`", done.stderr)
         self.assertNotIn("AllUsers", str(client().get_bucket_acl(Bucket="limited")))

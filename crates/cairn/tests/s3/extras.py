@@ -225,7 +225,7 @@ class Settings(WithObject):
     def test_to_make_one_is_refused_by_its_own_name(self):
         log = {"LoggingEnabled": {"TargetBucket": self.bucket, "TargetPrefix": ""}}
         for operation, arguments in {
-            "put_bucket_policy": {"Policy": "{}"},
+            "put_bucket_website": {"WebsiteConfiguration": {}},
             "put_bucket_logging": {"BucketLoggingStatus": log},
             "put_bucket_request_payment": {"RequestPaymentConfiguration": {"Payer": "Requester"}},
             "restore_object": {"Key": "key"},

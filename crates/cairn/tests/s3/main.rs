@@ -9,6 +9,7 @@ mod front_doors;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod hosts;
+mod policies;
 mod rotten_tags;
 mod small_extents;
 

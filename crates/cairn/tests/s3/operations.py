@@ -3,6 +3,7 @@
 `intruders` and `fuzz` go through these, and fail if the node has an operation that is not here.
 """
 
+import json
 import re
 import uuid
 
@@ -16,7 +17,7 @@ ANY_KEY, CREATION = "any key", "creation"
 SETTINGS = {
     "GetBucketSetting": "GetBucketLogging",
     "PutBucketSetting": "PutBucketLogging",
-    "DeleteBucketSetting": "DeleteBucketPolicy",
+    "DeleteBucketSetting": "DeleteBucketWebsite",
 }
 
 
@@ -33,6 +34,19 @@ def cors(origin):
 def lifecycle(days):
     rule = {"ID": "old", "Status": "Enabled", "Filter": {"Prefix": "old/"}, "Expiration": {"Days": days}}
     return {"LifecycleConfiguration": {"Rules": [rule]}}
+
+
+def policy(bucket, name):
+    statement = {"Effect": "Deny", "Principal": "*", "Action": "s3:PutObject", "Resource": f"arn:aws:s3:::{bucket}/{name}"}
+    return {"Bucket": bucket, "Policy": json.dumps({"Statement": statement})}
+
+
+def ownership(name):
+    return {"OwnershipControls": {"Rules": [{"ObjectOwnership": name}]}}
+
+
+def block(is_on):
+    return {"PublicAccessBlockConfiguration": {"BlockPublicPolicy": is_on}}
 
 
 class Scene:
@@ -53,6 +67,9 @@ class Scene:
         s3.put_bucket_cors(**self.bucket, **cors("https://*.example"))
         s3.put_bucket_tagging(**self.bucket, Tagging={"TagSet": [{"Key": "of", "Value": "bucket"}]})
         s3.put_bucket_lifecycle_configuration(**self.bucket, **lifecycle(30))
+        s3.put_bucket_policy(**policy(full, "forbidden"))
+        s3.put_public_access_block(**self.bucket, **block(True))
+        s3.put_bucket_ownership_controls(**self.bucket, **ownership("ObjectWriter"))
         upload_id = s3.create_multipart_upload(**self.object)["UploadId"]
         self.upload = self.object | {"UploadId": upload_id}
         self.part = self.upload | {"PartNumber": 1}
@@ -68,6 +85,9 @@ class Scene:
             s3.get_bucket_cors(**self.bucket),
             s3.get_bucket_tagging(**self.bucket),
             s3.get_bucket_lifecycle_configuration(**self.bucket),
+            s3.get_bucket_policy(**self.bucket),
+            s3.get_public_access_block(**self.bucket),
+            s3.get_bucket_ownership_controls(**self.bucket),
             s3.get_bucket_versioning(**self.bucket),
             s3.get_object_lock_configuration(**self.locked),
             s3.head_object(**self.retained),
@@ -95,6 +115,16 @@ OPERATIONS = {
     "GetBucketLifecycleConfiguration": (OWNER, lambda it: it.bucket),
     "PutBucketLifecycleConfiguration": (OWNER, lambda it: it.bucket | lifecycle(7)),
     "DeleteBucketLifecycle": (OWNER, lambda it: it.bucket),
+    "GetBucketPolicy": (OWNER, lambda it: it.bucket),
+    "GetBucketPolicyStatus": (OWNER, lambda it: it.bucket),
+    "PutBucketPolicy": (OWNER, lambda it: policy(it.names[0], "other")),
+    "DeleteBucketPolicy": (OWNER, lambda it: it.bucket),
+    "GetPublicAccessBlock": (OWNER, lambda it: it.bucket),
+    "PutPublicAccessBlock": (OWNER, lambda it: it.bucket | block(False)),
+    "DeletePublicAccessBlock": (OWNER, lambda it: it.bucket),
+    "GetBucketOwnershipControls": (OWNER, lambda it: it.bucket),
+    "PutBucketOwnershipControls": (OWNER, lambda it: it.bucket | ownership("BucketOwnerPreferred")),
+    "DeleteBucketOwnershipControls": (OWNER, lambda it: it.bucket),
     "GetBucketSetting": (OWNER, lambda it: it.bucket),
     "PutBucketSetting": (OWNER, lambda it: it.bucket | {"BucketLoggingStatus": {}}),
     "DeleteBucketSetting": (OWNER, lambda it: it.bucket),

@@ -4,9 +4,9 @@ use std::fmt;
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -38,6 +38,8 @@ pub struct Connection {
     pub(super) clients: Arc<Clients>,
     pub(crate) address: IpAddr,
     pub(super) id: u64,
+    /// Its whole address and its version of TLS, once it is open.
+    pub(super) opened: OnceLock<(IpAddr, Option<f64>)>,
     key: Mutex<Option<Arc<AccessKey>>>,
     head: Mutex<Share>,
     /// The sum of its [charges](super::Charge).
@@ -70,6 +72,7 @@ impl Connection {
             clients,
             address,
             id,
+            opened: OnceLock::new(),
             key: Mutex::default(),
             body_bytes: 0.into(),
             is_admitted: false.into(),
@@ -84,6 +87,16 @@ impl Connection {
             has_grown: false.into(),
             task: AtomicWaker::new(),
         })
+    }
+
+    /// Unlike the address by which clients are told apart, this has all the bits of IPv6.
+    pub(crate) fn peer_address(&self) -> IpAddr {
+        self.opened.get().map_or(self.address, |it| it.0)
+    }
+
+    /// Such as 1.3, if it has TLS.
+    pub(crate) fn tls_version(&self) -> Option<f64> {
+        self.opened.get()?.1
     }
 
     /// Notes that the present request has been let in, or that what is left of it will be discarded.

@@ -142,11 +142,13 @@ impl Socket {
         mut meter: Meter,
         tls: Option<TlsAcceptor>,
     ) -> io::Result<Self> {
+        let address = tcp.peer_addr()?.ip().to_canonical();
         let transport = match tls {
             None => Transport::Plain(tcp),
             // Boxed, so that a plain connection does not carry the room for this.
             Some(tls) => Box::pin(meter.shake_hands(tcp, tls)).await?,
         };
+        meter.connection.opened.get_or_init(|| (address, transport.tls_version()));
         let ahead = ReadAhead::new(&meter.connection);
         Ok(Self {
             shared: Arc::new(Shared { transport, ahead, interim: None }.into()),

@@ -13,6 +13,7 @@ use rustix::net::{RecvFlags, recv};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio_rustls::rustls::ProtocolVersion;
 use tokio_rustls::server::TlsStream;
 
 use super::{Charge, Connection};
@@ -34,6 +35,13 @@ pub(super) trait Io: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Io for T {}
 
 impl Transport {
+    /// Nothing older than 1.2 is spoken.
+    pub fn tls_version(&self) -> Option<f64> {
+        let Self::Tls(tls) = self else { return None };
+        let is_1_2 = tls.get_ref().1.protocol_version() == Some(ProtocolVersion::TLSv1_2);
+        Some(if is_1_2 { 1.2 } else { 1.3 })
+    }
+
     pub fn io(&mut self) -> Pin<&mut dyn Io> {
         Pin::new(match self {
             Self::Plain(tcp) => tcp,

@@ -73,9 +73,9 @@ impl Guard {
                     Some(Payload::of_request(body, verifier, memory, stall_timeout)),
                 ))
             }
-            Input::Xml | Input::PartList => {
+            Input::Xml | Input::Json | Input::PartList => {
                 let mut verifier = Verifier::for_request(headers, body.size_hint().exact(), chain)?;
-                if input == Input::Xml {
+                if input != Input::PartList {
                     verifier = verifier.with_checksum(headers)?;
                 }
                 if verifier.size_bytes() > MAX_XML_BYTES {
@@ -83,8 +83,13 @@ impl Guard {
                 }
                 let memory = Charge::new(connection);
                 let xml = Payload::of_request(body, verifier, memory, stall_timeout);
-                let xml = xml.collect(xml::rename_list_of_parts).await?;
-                xml::check(&xml)?;
+                let xml = match input {
+                    Input::Json => xml.collect(|_| ()).await?,
+                    _ => {
+                        let xml = xml.collect(xml::rename_list_of_parts).await?;
+                        xml::check(&xml).map(|()| xml)?
+                    }
+                };
                 headers.remove(X_AMZ_DECODED_CONTENT_LENGTH);
                 Ok((xml.into(), None))
             }

@@ -133,7 +133,8 @@ impl Operation {
     }
 
     fn judge_header(&self, name: &str, value: &[u8]) -> Verdict {
-        let has_body = matches!(self.input, Input::Payload | Input::Xml | Input::PartList);
+        let has_body =
+            matches!(self.input, Input::Payload | Input::Xml | Input::Json | Input::PartList);
         let is_algorithm = || Algorithm::named(&String::from_utf8_lossy(value)).is_ok();
         match name {
             "host" | "content-md5" | "x-amz-date" | "x-amz-content-sha256" => Verdict::Kept,
@@ -174,7 +175,7 @@ impl Operation {
             | "x-amz-storage-class"
             | "x-amz-tagging"
             | "x-amz-website-redirect-location" => makes_object,
-            "x-amz-bucket-namespace" | "x-amz-object-ownership" => self.name == "CreateBucket",
+            "x-amz-bucket-namespace" => self.name == "CreateBucket",
             _ if header.starts_with("x-amz-grant-") => {
                 makes_object || self.headers.contains(&"x-amz-acl")
             }
@@ -197,9 +198,7 @@ fn always_holds(header: &str, value: &[u8]) -> bool {
         "x-amz-bucket-object-lock-enabled" | "x-amz-server-side-encryption-bucket-key-enabled" => {
             is_any(&["false"])
         }
-        "x-amz-object-ownership" => {
-            is_any(&["BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"])
-        }
+        "x-amz-object-ownership" => is_any(&["BucketOwnerPreferred", "ObjectWriter"]),
         "x-amz-expected-bucket-owner" | "x-amz-source-expected-bucket-owner" => {
             is_any(&[text::ACCOUNT])
         }

@@ -31,6 +31,8 @@ pub enum Input {
     Source,
     /// A body of XML.
     Xml,
+    /// A policy.
+    Json,
     /// A body of XML, whose checksum headers are not its own but those of the object it makes.
     PartList,
     /// A browser's form, which brings its own signature.
@@ -289,6 +291,43 @@ pub static OPERATIONS: &[Operation] = {
             selectors: &["encryption"],
             ..on(Bucket, "DELETE", "DeleteBucketEncryption", OWNER)
         },
+        Operation { selectors: &["policy"], ..on(Bucket, "GET", "GetBucketPolicy", OWNER) },
+        Operation {
+            input: Input::Json,
+            selectors: &["policy"],
+            ..on(Bucket, "PUT", "PutBucketPolicy", OWNER)
+        },
+        Operation { selectors: &["policy"], ..on(Bucket, "DELETE", "DeleteBucketPolicy", OWNER) },
+        Operation {
+            selectors: &["publicAccessBlock"],
+            ..on(Bucket, "GET", "GetPublicAccessBlock", OWNER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["publicAccessBlock"],
+            ..on(Bucket, "PUT", "PutPublicAccessBlock", OWNER)
+        },
+        Operation {
+            selectors: &["publicAccessBlock"],
+            ..on(Bucket, "DELETE", "DeletePublicAccessBlock", OWNER)
+        },
+        Operation {
+            selectors: &["ownershipControls"],
+            ..on(Bucket, "GET", "GetBucketOwnershipControls", OWNER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["ownershipControls"],
+            ..on(Bucket, "PUT", "PutBucketOwnershipControls", OWNER)
+        },
+        Operation {
+            selectors: &["ownershipControls"],
+            ..on(Bucket, "DELETE", "DeleteBucketOwnershipControls", OWNER)
+        },
+        Operation {
+            selectors: &["policyStatus"],
+            ..on(Bucket, "GET", "GetBucketPolicyStatus", OWNER)
+        },
         SETTING,
         Operation { name: "PutBucketSetting", method: "PUT", input: Input::Xml, ..SETTING },
         Operation { name: "DeleteBucketSetting", method: "DELETE", ..SETTING },
@@ -366,7 +405,7 @@ pub static OPERATIONS: &[Operation] = {
         on(Bucket, "HEAD", "HeadBucket", READER),
         Operation {
             input: Input::Xml,
-            headers: &["x-amz-acl", "x-cairn-grouping-depth", ENABLE],
+            headers: &["x-amz-acl", "x-amz-object-ownership", "x-cairn-grouping-depth", ENABLE],
             ..on(Bucket, "PUT", "CreateBucket", Need::Creation)
         },
         on(Bucket, "DELETE", "DeleteBucket", OWNER),
@@ -435,6 +474,11 @@ impl Operation {
     /// Whether it changes nothing.
     pub fn is_read(&self) -> bool {
         matches!(self.method, "GET" | "HEAD")
+    }
+
+    /// Whether the body of its answer is JSON.
+    pub fn returns_json(&self) -> bool {
+        self.name == "GetBucketPolicy"
     }
 
     /// Whether the body of its answer is an object's, rather than XML or nothing.

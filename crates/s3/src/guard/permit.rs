@@ -6,16 +6,18 @@
 mod extra_actions;
 mod lapse;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use cairn_cluster::{Coordinator, Error};
+use cairn_cluster::{Address, Coordinator, Error};
 use cairn_map::{AccessKey, Bucket, Epoch, Map, Public, Right};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
 pub use self::lapse::InUse;
+use self::lapse::Policies;
 use super::now_s;
+use super::policy::{BucketTerms, StoredPolicy};
 use super::session::Session;
-use super::usage::{Subject, Usage};
+use super::usage::{ABOUT_THE_POLICY, Subject, Usage};
 use crate::error::{OrS3Error, from_cluster, quota_exceeded};
 
 /// What an operation demands of its sender.
@@ -35,6 +37,8 @@ pub struct Signer {
     pub key: Arc<AccessKey>,
     /// If they had only temporary credentials from that key.
     pub(super) session: Option<Arc<Session>>,
+    /// That of the key, once they have been looked up in a map.
+    policy: Option<StoredPolicy>,
 }
 
 /// What a request asks leave for.
@@ -57,17 +61,24 @@ pub struct Permit {
     source: Option<Box<Access>>,
     /// That of the map which gave it.
     judged_in: Epoch,
+    /// Those by which the operation was first allowed an action beside its own, if it has been.
+    relied_on: OnceLock<Box<Policies>>,
 }
 
 /// What has been allowed in one bucket.
 #[derive(Clone)]
 struct Access {
     bucket: Arc<Bucket>,
+    terms: BucketTerms,
     right: Right,
     usage: Usage,
 }
 
 impl Signer {
+    pub(super) fn new(key: Arc<AccessKey>, session: Option<Arc<Session>>) -> Self {
+        Self { key, session, policy: None }
+    }
+
     pub fn session_name(&self) -> Option<&str> {
         Some(&self.session.as_ref()?.name)
     }
@@ -75,14 +86,35 @@ impl Signer {
     /// What has become of them in `map`.
     fn current(&self, map: &Map) -> S3Result<Self> {
         self.session.as_deref().map_or(Ok(()), Session::check_time)?;
-        Ok(Self { key: key_in(map, &self.key.id)?.clone(), session: self.session.clone() })
+        Ok(self.with(key_in(map, &self.key.id)?, map))
     }
 
-    fn policy_allows(&self, bucket: &str, usage: &Usage) -> bool {
-        self.session.iter().flat_map(|it| &it.policy).all(|policy| policy.allows(bucket, usage))
+    fn with(&self, key: &Arc<AccessKey>, map: &Map) -> Self {
+        Self {
+            key: key.clone(),
+            session: self.session.clone(),
+            policy: StoredPolicy::of_key(map, &key.id),
+        }
     }
 
-    /// Whether they have been granted `right` for `usage`. That the bucket is public counts for nothing.
+    fn has_a_policy(&self) -> bool {
+        self.session.is_some() || self.policy.is_some()
+    }
+
+    fn session_allows(&self, bucket: &str, usage: &Usage) -> bool {
+        let mut policy = self.session.iter().flat_map(|it| &it.policy);
+        policy.all(|it| it.allows(bucket, usage) && !it.denies(bucket, usage))
+    }
+
+    fn check_own_policy(&self, bucket: &str, usage: &Usage) -> S3Result<()> {
+        match self.policy.as_ref().is_some_and(|it| it.policy.denies(bucket, usage)) {
+            true => Err(s3_error!(AccessDenied, "this key's policy forbids that")),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether they have been granted `right` for `usage`, or their key's policy allows that. That the
+    /// bucket is public counts for nothing, and a `Deny` of the key or the bucket is not looked at.
     fn has(&self, right: Right, bucket: &Bucket, usage: &Usage) -> bool {
         let on_a_part = || {
             let grant = bucket.prefix_grants.get(&self.key.id).filter(|it| it.right >= right);
@@ -91,29 +123,59 @@ impl Signer {
                 Subject::Listing(name) | Subject::Object(name) => grant.covers(name),
             })
         };
+        let by_policy = || {
+            self.policy.as_ref().is_some_and(|it| match usage.actions.is_empty() {
+                true => it.policy.reaches(&bucket.name),
+                false => it.policy.allows(&bucket.name, usage),
+            })
+        };
         let on_all = self.key.right_on(bucket) >= Some(right);
-        match right {
-            Right::Owner => on_all && self.session.is_none(),
-            _ => (on_all || on_a_part()) && self.policy_allows(&bucket.name, usage),
-        }
+        let has_it = match (right, &self.session) {
+            (Right::Owner, Some(_)) => matches!(usage.subject, Subject::Object(_)) && by_policy(),
+            _ => on_all || on_a_part() || by_policy(),
+        };
+        has_it && self.session_allows(&bucket.name, usage)
     }
 }
 
-fn check(signer: Option<&Signer>, right: Right, bucket: &Bucket, usage: &Usage) -> S3Result<()> {
-    // To match a policy with a name of a megabyte would take seconds.
-    if let Subject::Listing(name) | Subject::Object(name) = &usage.subject
-        && !s3s::path::check_key(name)
-        && signer.is_some_and(|it| it.session.is_some())
-    {
-        return Err(from_cluster(Error::KeyTooLong));
+impl Access {
+    /// The same by `map`. The coordinator knows what to say of a bucket that has gone.
+    fn renewed_in(&self, map: &Map) -> Self {
+        match map.bucket(self.bucket.id) {
+            Some(bucket) => {
+                Self { bucket: bucket.clone(), terms: BucketTerms::of(map, bucket), ..self.clone() }
+            }
+            None => self.clone(),
+        }
     }
-    let least = match usage.subject {
-        Subject::Object(_) => Public::Unlisted,
-        Subject::Bucket | Subject::Listing(_) => Public::Listed,
-    };
-    let is_allowed = (right == Right::Read && bucket.settings.public_read >= least)
-        || signer.is_some_and(|it| it.has(right, bucket, usage));
-    is_allowed.then_some(()).ok_or_else(|| denial(signer, right))
+
+    fn check_own(&self, signer: Option<&Signer>) -> S3Result<()> {
+        self.check(signer, self.right, &self.usage)
+    }
+
+    /// Whether `signer` may have `right` for `usage` in its bucket. Any `Deny` comes first.
+    fn check(&self, signer: Option<&Signer>, right: Right, usage: &Usage) -> S3Result<()> {
+        let Self { bucket, terms, .. } = self;
+        // To match a policy with a name of a megabyte would take seconds.
+        if let Subject::Listing(name) | Subject::Object(name) = &usage.subject
+            && !s3s::path::check_key(name)
+            && (terms.has_a_policy() || signer.is_some_and(Signer::has_a_policy))
+        {
+            return Err(signer.map_or_else(unsigned, |_| from_cluster(Error::KeyTooLong)));
+        }
+        signer.map_or(Ok(()), |it| it.check_own_policy(&bucket.name, usage))?;
+        if terms.denies(usage) && !usage.actions.iter().all(|it| ABOUT_THE_POLICY.contains(it)) {
+            let denial = |_| s3_error!(AccessDenied, "the bucket's policy forbids that");
+            return Err(signer.map_or_else(unsigned, denial));
+        }
+        let least = match usage.subject {
+            Subject::Object(_) => Public::Unlisted,
+            Subject::Bucket | Subject::Listing(_) => Public::Listed,
+        };
+        let is_allowed = signer.is_some_and(|it| it.has(right, bucket, usage))
+            || (right == Right::Read && (terms.public_read >= least || terms.opens(usage)));
+        is_allowed.then_some(()).ok_or_else(|| denial(signer, right))
+    }
 }
 
 impl Application<'_> {
@@ -135,11 +197,11 @@ impl Application<'_> {
         let current = self.signer.map(|it| it.current(map)).transpose()?;
         let signer = current.as_ref();
         let find = |name: &str, right, usage: &Usage| match map.bucket_named(name) {
-            Some(bucket) => check(signer, right, bucket, usage).map(|()| Access {
-                bucket: bucket.clone(),
-                right,
-                usage: usage.clone(),
-            }),
+            Some(bucket) => {
+                let terms = BucketTerms::of(map, bucket);
+                let access = Access { bucket: bucket.clone(), terms, right, usage: usage.clone() };
+                access.check_own(signer).map(|()| access)
+            }
             // Which buckets exist is not told to strangers.
             None if signer.is_some() => Err(from_cluster(Error::NoSuchBucket)),
             None => Err(unsigned()),
@@ -149,26 +211,35 @@ impl Application<'_> {
             (_, None) => return Err(unsigned()),
             (Need::Creation, Some(it)) if !it.key.creates_buckets || it.session.is_some() => {
                 // Some clients try to create a bucket before each upload, and expect this answer.
-                let any = Usage { subject: Subject::Bucket, actions: Default::default() };
-                return Err(match find(self.bucket, Right::Write, &any) {
-                    Ok(_) => from_cluster(Error::BucketExists),
-                    Err(_) => s3_error!(AccessDenied, "this key may not create buckets"),
-                });
+                return Err(
+                    match find(self.bucket, Right::Write, &Usage::unnamed(Subject::Bucket)) {
+                        Ok(_) => from_cluster(Error::BucketExists),
+                        Err(_) => s3_error!(AccessDenied, "this key may not create buckets"),
+                    },
+                );
             }
-            (Need::Key, Some(it)) if !it.policy_allows("", &self.usage) => {
+            (Need::Key, Some(it)) if !it.session_allows("", &self.usage) => {
                 return Err(s3_error!(
                     AccessDenied,
                     "the policy of these credentials forbids that"
                 ));
             }
-            (Need::Key | Need::Creation, Some(_)) => None,
+            (Need::Key | Need::Creation, Some(it)) => {
+                it.check_own_policy(self.bucket, &self.usage).map(|()| None)?
+            }
         };
         let source = self.source.as_ref().map(|(name, usage)| find(name, Right::Read, usage));
         let source = source.transpose()?.map(Box::new);
         if self.adds_data && bucket.as_ref().is_some_and(|it| it.bucket.has_reached_quota()) {
             return Err(quota_exceeded());
         }
-        Ok(Permit { source, signer: current, bucket, judged_in: map.epoch() })
+        Ok(Permit {
+            source,
+            signer: current,
+            bucket,
+            judged_in: map.epoch(),
+            relied_on: OnceLock::new(),
+        })
     }
 }
 
@@ -195,12 +266,14 @@ impl Permit {
         self.signer.as_ref().is_some_and(|it| self.is_granted_to(it, bucket, right))
     }
 
-    /// Whether it owns the request's bucket now. It may have lost that right while it held a body back.
-    pub fn is_owner(&self, coordinator: &Coordinator) -> bool {
-        let map = coordinator.node().peek_map();
-        let signer = self.signer.as_ref().and_then(|it| it.current(&map).ok());
-        (signer.zip(map.bucket(self.bucket().id)))
-            .is_some_and(|(signer, bucket)| self.is_granted_to(&signer, bucket, Right::Owner))
+    /// Whether the policy of the sender's key allows anything in `bucket`.
+    pub fn has_a_policy_for(&self, bucket: &Bucket) -> bool {
+        self.signer.iter().flat_map(|it| &it.policy).any(|it| it.policy.reaches(&bucket.name))
+    }
+
+    /// The terms of the request's bucket, as it was admitted.
+    pub fn terms(&self) -> &BucketTerms {
+        &self.bucket.as_ref().expect("the guard and s3s agree on the operation").terms
     }
 
     /// Demands that it has such a right now, for a `purpose` that not all of its operation has.
@@ -239,27 +312,27 @@ impl Permit {
     /// Checks that it still holds. A client decides how long its body takes, and must not be able
     /// to keep a revoked key alive by sending slowly.
     pub fn confirm(&self, coordinator: &Coordinator) -> S3Result<()> {
-        self.confirm_for(coordinator, None)
+        self.confirm_for(coordinator, |_, own| own.clone())
     }
 
-    /// The same for one delete, as the names in a batch are not known when it is admitted. A policy
-    /// cannot change, so it is matched [only once](Self::require_on).
-    pub fn check_deletion(&self, coordinator: &Coordinator, name: &str) -> S3Result<()> {
-        let usage = Usage { subject: Subject::Object(name.into()), actions: Default::default() };
-        self.confirm_for(coordinator, Some(&usage))
+    /// The same for one delete, as the names in a batch are not known when it is admitted. Policies
+    /// [have been matched](Self::require_on) with it, so that is repeated only under a newer map.
+    pub fn check_deletion(&self, coordinator: &Coordinator, address: Address) -> S3Result<()> {
+        self.confirm_for(coordinator, |map, own| match map.epoch() == self.judged_in {
+            true => Usage::unnamed(Subject::Object(address.name.into())),
+            false => own.at(address, "DeleteObject"),
+        })
     }
 
-    fn confirm_for(&self, coordinator: &Coordinator, other: Option<&Usage>) -> S3Result<()> {
+    fn confirm_for(
+        &self,
+        coordinator: &Coordinator,
+        usage: impl FnOnce(&Map, &Usage) -> Usage,
+    ) -> S3Result<()> {
         let map = coordinator.node().peek_map();
         let signer = self.signer.as_ref().map(|it| it.current(&map)).transpose()?;
-        let Some(Access { bucket, right, usage }) = &self.bucket else { return Ok(()) };
-        // The coordinator knows what to say of a bucket that has gone.
-        check(
-            signer.as_ref(),
-            *right,
-            map.bucket(bucket.id).unwrap_or(bucket),
-            other.unwrap_or(usage),
-        )
+        let Some(access) = &self.bucket else { return Ok(()) };
+        access.renewed_in(&map).check(signer.as_ref(), access.right, &usage(&map, &access.usage))
     }
 }
 

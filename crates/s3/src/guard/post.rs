@@ -55,6 +55,7 @@ impl Guard {
             return Err(s3_error!(InvalidBucketName));
         }
         let began = self.start_of(&head, connection.address);
+        let arrival = self.circumstances(&head, connection);
         let Head { mut parts, mut query, .. } = head;
         query.restore_headers(&mut parts.headers)?;
         operation.sift_query(&mut query)?;
@@ -89,7 +90,7 @@ impl Guard {
         parts.extensions.insert(Success::take(&mut fields));
         parts.headers = into_headers(fields)?;
 
-        let usage = Usage::of(&PUT, Subject::Object(key), false, &parts.headers);
+        let usage = Usage::of(&PUT, Subject::Object(key), false, &parts.headers, &arrival);
         let application = Application {
             signer: Some(signer),
             need: operation.need,

@@ -16,10 +16,11 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::permit::{self, Signer};
-use super::policy::Policy;
+use super::policy::{Holder, Policy};
 use super::query::Query;
 use super::{Guard, Head, MAX_SKEW_S, now_s, sigv4};
 use crate::clients::{Charge, Connection};
+use crate::error::unlisted;
 use crate::payload::{Payload, Verifier};
 use crate::signing::SigningKey;
 use crate::xml_answer::xml_answer_in;
@@ -96,10 +97,19 @@ impl Session {
             parent: parent.id.clone(),
             name: name.into(),
             expires_s: (now_s() + life_s).min(parent.expires_s.unwrap_or(i64::MAX)),
-            policy: form.get("Policy").map(Policy::parse).transpose()?,
+            policy: form
+                .get("Policy")
+                .map(|it| Policy::parse(it, Holder::Session).map_err(malformed))
+                .transpose()?,
             nonce: rand::random(),
         })
     }
+}
+
+fn malformed(why: String) -> S3Error {
+    let mut error = unlisted(hyper::StatusCode::BAD_REQUEST, "MalformedPolicyDocument", "");
+    error.set_message(format!("the policy cannot be used: {why}"));
+    error
 }
 
 fn beyond_limits() -> S3Error {
@@ -128,7 +138,7 @@ impl Guard {
         // Some clients send an empty one with a lasting key.
         let Some(token) = token.filter(|it| !it.is_empty()) else {
             let key = self.key(id).await?;
-            return verify(&key.secret).map(|verified| (Signer { key, session: None }, verified));
+            return verify(&key.secret).map(|verified| (Signer::new(key, None), verified));
         };
         if token.len() > MAX_TOKEN_BYTES {
             return Err(beyond_limits());
@@ -140,7 +150,7 @@ impl Guard {
         let verified = verify(&secret_of(token, &key))?;
         // Only now: anybody can write a token, and its policy can take 24 times its length in memory.
         let session = Session::in_token(&bytes)?;
-        Ok((Signer { key, session: Some(Arc::new(session)) }, verified))
+        Ok((Signer::new(key, Some(Arc::new(session))), verified))
     }
 
     /// Answers a request to STS. Sets `signer` once that is known.
@@ -167,7 +177,7 @@ impl Guard {
             self.signer(claim.access_key(), head.token(), verify).await
         };
         let (found, _) = authenticate.await.inspect_err(|error| self.report(error, connection))?;
-        let Signer { key, session: None } = signer.insert(found) else {
+        let Signer { key, session: None, .. } = signer.insert(found) else {
             return Err(s3_error!(AccessDenied, "temporary credentials cannot make others"));
         };
         connection.admit_with(Some(key));

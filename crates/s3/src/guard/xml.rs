@@ -43,6 +43,11 @@ const DOCUMENTS: &[&[Container]] = &[
         ("And", &["ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
     ],
     &[("ObjectLockConfiguration", &["ObjectLockEnabled", "Rule"]), ("Rule", &["DefaultRetention"])],
+    &[("OwnershipControls", &["Rule"]), ("Rule", &["ObjectOwnership"])],
+    &[(
+        "PublicAccessBlockConfiguration",
+        &["BlockPublicAcls", "BlockPublicPolicy", "IgnorePublicAcls", "RestrictPublicBuckets"],
+    )],
     &[("Retention", &["Mode", "RetainUntilDate"])],
     &[("ServerSideEncryptionConfiguration", &["Rule"])],
     &[("Tagging", &["TagSet"]), ("TagSet", &["Tag"])],

@@ -18,9 +18,9 @@ impl Operations {
         &self,
         request: S3Request<GetBucketAclInput>,
     ) -> Answer<GetBucketAclOutput> {
-        let settings = self.settings(permit(&request.extensions)).await?;
+        let terms = self.terms(permit(&request.extensions)).await?;
         // No ACL says "unlisted", and to call that private would hide it from whoever checks.
-        let grants = grants(settings.public_read != Public::No);
+        let grants = grants(terms.public_read != Public::No);
         Ok(S3Response::new(GetBucketAclOutput { grants: Some(grants), owner: Some(owner()) }))
     }
 
@@ -40,6 +40,7 @@ impl Operations {
             }
             _ => return Err(not_one_acl()),
         };
+        permit.terms().check_acl(public_read != Public::No)?;
         self.configure(permit, Setting::PublicRead(public_read)).await
     }
 
@@ -68,6 +69,7 @@ impl Operations {
         };
         let address = address(&request.input.key, request.input.version_id.as_deref())?;
         let (is_public, headers) = self.find_object_acl(&request, address).await?;
+        permit(&request.extensions).terms().check_acl(wanted)?;
         if wanted != is_public {
             return Err(unlike_bucket());
         }
@@ -85,8 +87,8 @@ impl Operations {
         let found = self.open(place, ByteRange::Nothing, &request.headers).await?.info;
         let mut headers = HeaderMap::new();
         add_id(&mut headers, id_of_read(bucket, found.version_id));
-        let settings = self.settings(permit(&request.extensions)).await?;
-        Ok((settings.public_read != Public::No, headers))
+        let terms = self.terms(permit(&request.extensions)).await?;
+        Ok((terms.public_read != Public::No, headers))
     }
 }
 

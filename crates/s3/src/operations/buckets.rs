@@ -1,16 +1,16 @@
 //! Buckets.
 
 use cairn_cluster::Error;
-use cairn_map::{BucketAccess, Right};
+use cairn_map::{BucketAccess, Right, Topic};
 use hyper::http::Extensions;
 use s3s::dto::*;
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
-use super::map_changes::BUCKET_BYTES;
+use super::map_changes::{BUCKET_BYTES, no_room};
 use super::{Answer, Operations, acl, owner, permit};
 use crate::config::UNNAMED_REGION;
 use crate::error::OrS3Error;
-use crate::guard::{Region, key_in};
+use crate::guard::{BucketTerms, ENFORCED, Region, key_in};
 use crate::{object_lock, text};
 
 /// Amazon gives these to other things than buckets, and its SDKs treat some of them so.
@@ -29,7 +29,9 @@ impl Operations {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> Answer<CreateBucketOutput> {
-        let CreateBucketInput { acl, bucket, create_bucket_configuration, .. } = request.input;
+        let CreateBucketInput {
+            acl, bucket, create_bucket_configuration, object_ownership, ..
+        } = request.input;
         if !is_free_to_take(&bucket) {
             return Err(s3_error!(
                 InvalidBucketName,
@@ -53,6 +55,7 @@ impl Operations {
             .map_err(|_| s3_error!(InvalidArgument, "x-cairn-grouping-depth must be 0 to 255"))?;
         let key = permit(&request.extensions).key();
         let public_read = acl.as_ref().map_or(Ok(false), acl::is_public)?;
+        let enforces_ownership = self.enforces_ownership(object_ownership.as_ref(), public_read)?;
         let has_lock = object_lock::is_set(&request.headers, object_lock::ENABLE)?;
         let grants = [(key.id.clone(), Right::Owner)].into();
         let access = BucketAccess { public_read, grants, has_lock };
@@ -85,6 +88,7 @@ impl Operations {
                 if region == UNNAMED_REGION
                     && found.allows(Some(key), Right::Owner)
                     && found.settings.public_read == public_read.into()
+                    && (!enforces_ownership || !BucketTerms::of(&map, found).takes_acls)
                     && (!has_lock || found.settings.lock.is_some())
                     && grouping_depth.is_none_or(|depth| depth == found.grouping_depth) =>
             {
@@ -93,6 +97,12 @@ impl Operations {
                 }
             }
             _ => drop(created.or_s3_error()?),
+        }
+        if let Some(made) = map.bucket_named(&bucket).filter(|_| enforces_ownership) {
+            self.coordinator
+                .set_terms(Topic::Ownership(made.id), ENFORCED)
+                .await
+                .map_err(no_room)?;
         }
         Ok(S3Response::new(CreateBucketOutput { location: Some(format!("/{bucket}")) }))
     }
@@ -140,7 +150,9 @@ impl Operations {
         let (map, signer) = (self.coordinator.node().map(), permit(&request.extensions).key());
         let key = key_in(&map, &signer.id)?;
         found.retain(|bucket| {
-            (key.right_on(bucket).is_some() || bucket.prefix_grants.contains_key(&key.id))
+            (key.right_on(bucket).is_some()
+                || bucket.prefix_grants.contains_key(&key.id)
+                || permit(&request.extensions).has_a_policy_for(bucket))
                 && bucket.name.starts_with(prefix.as_deref().unwrap_or_default())
                 && continuation_token.as_deref().is_none_or(|after| *bucket.name > *after)
                 && bucket_region.as_ref().is_none_or(|wanted| wanted == region)

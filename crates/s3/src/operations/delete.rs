@@ -20,7 +20,7 @@ use super::precondition::Precondition;
 use super::versioning::{add_id, address};
 use super::{Answer, Operations, permit};
 use crate::error::OrS3Error;
-use crate::guard::Permit;
+use crate::guard::{BYPASS_GOVERNANCE, Permit};
 use crate::object_lock::bypass_in;
 use crate::text::encode_path;
 use crate::xml_answer::echoed;
@@ -128,7 +128,7 @@ impl Operations {
         outcomes
     }
 
-    /// `bypass` matters only to a delete by id, which takes the `owner` right.
+    /// `bypass` matters only to a delete by id, and passes only what the sender may.
     async fn delete(
         &self,
         permit: &Permit,
@@ -136,9 +136,15 @@ impl Operations {
         precondition: &Precondition,
         bypass: Bypass,
     ) -> Outcome {
-        permit.check_deletion(&self.coordinator, asked.name)?;
-        let (bucket, address) = (permit.bucket(), self.address_to_change(permit, asked).await?);
+        permit.check_deletion(&self.coordinator, asked)?;
+        let (bucket, address) =
+            (permit.bucket(), self.address_to_change(permit, asked, "DeleteObject").await?);
         let Address { name, version_id } = address;
+        let may = |action| permit.owns(&self.coordinator, address, action);
+        let bypass = Bypass {
+            governance: bypass.governance && may(BYPASS_GOVERNANCE),
+            legal_hold: bypass.legal_hold && may("PutObjectLegalHold"),
+        };
         let sender = self.spare_history(permit, name).await?;
         let is_ambiguous = &AtomicBool::new(false);
         let condition = precondition.condition().map(|holds| {

@@ -12,7 +12,7 @@ use s3s::{S3Request, S3Response, S3Result, s3_error};
 use super::versioning::{Place, address};
 use super::{Answer, Operations, permit};
 use crate::error::{OrS3Error, at_address};
-use crate::guard::Permit;
+use crate::guard::{BYPASS_GOVERNANCE, Permit};
 use crate::object_lock;
 
 impl Operations {
@@ -122,14 +122,30 @@ impl Operations {
         address: Address<'_>,
         change: LockChange,
     ) -> Answer<T> {
-        let (right, purpose) = match change {
-            LockChange::LegalHold(false) => (Right::Owner, "turn a legal hold off"),
-            LockChange::Retention(_, bypass) if bypass.governance => {
-                (Right::Owner, "bypass governance")
+        let coordinator = &self.coordinator;
+        match change {
+            LockChange::LegalHold(false) => {
+                permit
+                    .require_to_own(
+                        coordinator,
+                        address,
+                        "PutObjectLegalHold",
+                        "turn a legal hold off",
+                    )
+                    .await?;
             }
-            _ => (Right::Write, "lock a version"),
-        };
-        permit.require(&self.coordinator, permit.bucket(), right, purpose).await?;
+            LockChange::Retention(_, bypass) if bypass.governance => {
+                permit
+                    .require_to_own(coordinator, address, BYPASS_GOVERNANCE, "bypass governance")
+                    .await?;
+            }
+            _ => {
+                permit.require(coordinator, permit.bucket(), Right::Write, "lock a version").await?
+            }
+        }
+        if let LockChange::Retention(Some(retention), _) = change {
+            permit.require_to_retain(retention.until_ms)?;
+        }
         let changed =
             Box::pin(self.coordinator.change_lock(permit.bucket(), address, change)).await;
         changed.map(|_| S3Response::new(T::default())).map_err(|error| at_address(error, address))

@@ -5,19 +5,18 @@
 //! changes are paced, and each key's buckets may take only so much of the map.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::Error;
-use cairn_map::{Bucket, Map, Right, Setting, Settings};
+use cairn_map::{Bucket, Map, Right, Setting, Settings, Topic};
 use cairn_net::Incidents;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use s3s::{S3Response, S3Result, s3_error};
+use s3s::{S3Error, S3Response, S3Result, s3_error};
 use tokio::time::{Instant, sleep};
 
 use super::{Answer, Operations};
-use crate::error::OrS3Error;
+use crate::error::{OrS3Error, from_cluster};
 use crate::guard::Permit;
 
 /// For all clients of all nodes together. Two minutes of it are a sixtieth of etcd's default quota.
@@ -95,13 +94,8 @@ impl Operations {
         let old = permit.bucket().settings.clone().replace(new.clone());
         let added_bytes = new.size_bytes().saturating_sub(old.size_bytes());
         self.admit_change(permit, new.size_bytes(), added_bytes).await?;
-        match self.coordinator.configure(permit.bucket().id, new).await {
-            Err(Error::Full) => Err(s3_error!(
-                TooManyBuckets,
-                "the tags of all buckets would take over 1/2048 of the smallest disk; delete some"
-            )),
-            made => made.or_s3_error().map(|()| S3Response::new(T::default())),
-        }
+        self.coordinator.configure(permit.bucket().id, new).await.map_err(no_room)?;
+        Ok(S3Response::new(T::default()))
     }
 
     /// Returns when a request may make a change that carries `setting_bytes`, and grows the map by
@@ -146,14 +140,26 @@ impl Operations {
     }
 }
 
-fn bucket_bytes(bucket: &Arc<Bucket>) -> usize {
-    BUCKET_BYTES + bucket.settings.all().map(|it| it.size_bytes()).sum::<usize>()
+/// The answer to a change of a setting that failed.
+pub(super) fn no_room(error: Error) -> S3Error {
+    match error {
+        Error::Full => s3_error!(
+            TooManyBuckets,
+            "the tags and policies of all buckets would take over 1/2048 of the smallest disk; delete some"
+        ),
+        error => from_cluster(error),
+    }
+}
+
+fn bucket_bytes(map: &Map, bucket: &Bucket) -> usize {
+    let policy_bytes = map.terms(&Topic::BucketPolicy(bucket.id)).map_or(0, |it| it.text.len());
+    BUCKET_BYTES + policy_bytes + bucket.settings.all().map(|it| it.size_bytes()).sum::<usize>()
 }
 
 fn change_bytes(map: &Map) -> usize {
     let removed_bytes = (map.removed_buckets().len() + map.unsure_removals().len()) * REMOVED_BYTES;
     let past_bytes = removed_bytes + map.withdrawn_count() * WITHDRAWN_BYTES;
-    let map_bytes = map.buckets().map(bucket_bytes).sum::<usize>() + past_bytes;
+    let map_bytes = map.buckets().map(|it| bucket_bytes(map, it)).sum::<usize>() + past_bytes;
     CHANGE_BYTES + map_bytes / CHANGES_PER_SNAPSHOT
 }
 
@@ -163,7 +169,8 @@ fn may_create(map: &Map, key: &str) -> bool {
 
 fn has_room(map: &Map, key: &str, added_bytes: usize) -> bool {
     let owned = map.buckets().filter(|it| it.grants.get(key) == Some(&Right::Owner));
-    added_bytes == 0 || owned.map(bucket_bytes).sum::<usize>() + added_bytes <= OWNED_BYTES
+    added_bytes == 0
+        || owned.map(|it| bucket_bytes(map, it)).sum::<usize>() + added_bytes <= OWNED_BYTES
 }
 
 #[cfg(test)]

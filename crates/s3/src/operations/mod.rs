@@ -17,6 +17,7 @@ mod list;
 mod list_versions;
 mod locks;
 mod map_changes;
+mod policies;
 mod post;
 mod precondition;
 mod read;
@@ -39,6 +40,7 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 pub use self::bucket_encryption::DefaultEncryption;
 pub use self::buckets::is_valid_bucket_name;
 pub use self::map_changes::Pacer;
+pub use self::policies::is_kept_private;
 pub use self::tagging::decode_tags;
 use crate::Config;
 use crate::encryption::Keys;
@@ -130,6 +132,17 @@ forward! {
     delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput;
     get_bucket_versioning(GetBucketVersioningInput) -> GetBucketVersioningOutput;
     put_bucket_versioning(PutBucketVersioningInput) -> PutBucketVersioningOutput;
+
+    get_bucket_policy(GetBucketPolicyInput) -> GetBucketPolicyOutput;
+    put_bucket_policy(PutBucketPolicyInput) -> PutBucketPolicyOutput;
+    delete_bucket_policy(DeleteBucketPolicyInput) -> DeleteBucketPolicyOutput;
+    get_public_access_block(GetPublicAccessBlockInput) -> GetPublicAccessBlockOutput;
+    put_public_access_block(PutPublicAccessBlockInput) -> PutPublicAccessBlockOutput;
+    delete_public_access_block(DeletePublicAccessBlockInput) -> DeletePublicAccessBlockOutput;
+    get_bucket_ownership_controls(GetBucketOwnershipControlsInput) -> GetBucketOwnershipControlsOutput;
+    put_bucket_ownership_controls(PutBucketOwnershipControlsInput) -> PutBucketOwnershipControlsOutput;
+    delete_bucket_ownership_controls(DeleteBucketOwnershipControlsInput) -> DeleteBucketOwnershipControlsOutput;
+    get_bucket_policy_status(GetBucketPolicyStatusInput) -> GetBucketPolicyStatusOutput;
 
     get_object_acl(GetObjectAclInput) -> GetObjectAclOutput;
     put_object_acl(PutObjectAclInput) -> PutObjectAclOutput;

@@ -1,7 +1,7 @@
 //! A bucket's versioning, how requests and answers name versions, and who may reach old ones.
 //!
-//! **Invariant:** only an `owner` destroys or changes a version that is not current, and only a key
-//! with a right of its own reads one. That a bucket is public is not enough.
+//! **Invariant:** only an `owner`, or a key whose policy allows just that, destroys or changes a version
+//! that is not current, and only a key with a right of its own reads one. That a bucket is public is not enough.
 
 use cairn_cluster::{Address, ByteRange, Error, Object, Sender, VersionId};
 use cairn_map::{Bucket, ModeChanges, Right, Setting, Versioning};
@@ -82,9 +82,10 @@ impl Operations {
         &self,
         permit: &Permit,
         address: Address<'a>,
+        operation: &'static str,
     ) -> S3Result<Address<'a>> {
         let bucket = permit.bucket();
-        if address.version_id.is_none() || permit.is_owner(&self.coordinator) {
+        if address.version_id.is_none() || permit.owns(&self.coordinator, address, operation) {
             return Ok(address);
         }
         if address.version_id == Some(VersionId::Null) && !bucket.settings.versioning.has_versions()
@@ -92,7 +93,7 @@ impl Operations {
             return Ok(address.name.into());
         }
         let purpose = "delete a version for good, or change its tags";
-        Box::pin(permit.require(&self.coordinator, bucket, Right::Owner, purpose)).await?;
+        Box::pin(permit.require_to_own(&self.coordinator, address, operation, purpose)).await?;
         Ok(address)
     }
 
@@ -129,7 +130,8 @@ impl Operations {
     /// its null version, even one that newer versions have made history.
     pub(super) async fn spare_history(&self, permit: &Permit, name: &str) -> S3Result<Sender> {
         let (coordinator, bucket) = (self.coordinator.clone(), permit.bucket());
-        let (id, is_owner) = (bucket.id, permit.is_owner(&self.coordinator));
+        let (id, is_owner) =
+            (bucket.id, permit.owns(&self.coordinator, null_version(name), "DeleteObject"));
         let mode = move || {
             let map = coordinator.node().peek_map();
             map.bucket(id).map(|it| (it.settings.versioning, it.mode_changes)).unwrap_or_default()
@@ -165,7 +167,7 @@ impl Operations {
         }
         let purpose = "replace this object's old null version, as a write does while versioning is \
                        suspended; have an owner enable versioning, or delete that version";
-        permit.require(&self.coordinator, bucket, Right::Owner, purpose).await
+        permit.require_to_own(&self.coordinator, null_version(name), "DeleteObject", purpose).await
     }
 
     /// By this node's map, which may be newer than the one that a request was admitted by.
@@ -191,6 +193,10 @@ impl<'a> Place<'a> {
     pub fn of_source(permit: &'a Permit, address: Address<'a>) -> Self {
         Self { permit, bucket: permit.source(), address }
     }
+}
+
+fn null_version(name: &str) -> Address<'_> {
+    Address { name, version_id: Some(VersionId::Null) }
 }
 
 /// What a request names by a key, and perhaps the id of a version.

@@ -1,11 +1,15 @@
 //! The actions that a policy must allow beside a request's own, and that show only in its body or in
 //! its object.
 
-use cairn_cluster::Address;
+use std::sync::Arc;
+
+use cairn_cluster::{Address, Coordinator};
+use cairn_map::{Map, Right};
 use s3s::{S3Result, s3_error};
 
-use super::{Access, Permit};
-use crate::guard::usage::{Subject, Usage};
+use super::{Access, Permit, Signer};
+use crate::error::OrS3Error;
+use crate::guard::usage::Usage;
 
 impl Permit {
     /// Whether the answer may hold what `operation` would tell of the request's object.
@@ -23,9 +27,15 @@ impl Permit {
     pub fn require_on(&self, object: Option<Address>, operation: &'static str) -> S3Result<()> {
         self.require_in(self.bucket.as_ref(), |own| match object {
             None => own.beside(operation),
-            Some(Address { name, version_id }) => {
-                Usage::named(operation, Subject::Object(name.into()), version_id.is_some())
-            }
+            Some(address) => own.at(address, operation),
+        })
+    }
+
+    /// Demands that the request's own action may set a retention that lasts so long.
+    pub fn require_to_retain(&self, until_ms: u64) -> S3Result<()> {
+        self.require_in(self.bucket.as_ref(), |own| Usage {
+            circumstances: own.circumstances.clone().retaining_until(until_ms),
+            ..own.clone()
         })
     }
 
@@ -34,14 +44,61 @@ impl Permit {
         access: Option<&Access>,
         usage: impl FnOnce(&Usage) -> Usage,
     ) -> S3Result<()> {
-        let signer = self.signer.as_ref().filter(|it| it.session.is_some());
-        let (Some(_), Some(access)) = (signer, access) else { return Ok(()) };
+        self.relied_on.get_or_init(|| self.policies().into());
+        let signer = self.signer.as_ref();
+        let is_judged =
+            |it: &&Access| it.terms.has_a_policy() || signer.is_some_and(Signer::has_a_policy);
+        let Some(access) = access.filter(is_judged) else { return Ok(()) };
         let usage = usage(&access.usage);
-        super::check(signer, access.right, &access.bucket, &usage).map_err(|error| {
+        let right = if usage.actions[0].starts_with("Get") { Right::Read } else { access.right };
+        access.check(signer, right, &usage).map_err(|error| {
             match *error.code() == s3s::S3ErrorCode::AccessDenied {
                 true => s3_error!(AccessDenied, "these credentials may not {}", usage.actions[0]),
                 false => error,
             }
         })
+    }
+
+    /// Whether the sender may now do `operation` at `address`, where that takes the `owner` right or a
+    /// key's policy. It may have lost those while it held a body back.
+    pub fn owns(
+        &self,
+        coordinator: &Coordinator,
+        address: Address,
+        operation: &'static str,
+    ) -> bool {
+        self.owns_in(&coordinator.node().peek_map(), address, operation)
+    }
+
+    /// Demands the same, for this `purpose`.
+    pub async fn require_to_own(
+        &self,
+        coordinator: &Arc<Coordinator>,
+        address: Address<'_>,
+        operation: &'static str,
+        purpose: &str,
+    ) -> S3Result<()> {
+        let denial = || {
+            s3_error!(
+                AccessDenied,
+                "it takes a key with the owner right to {purpose}, or one whose policy allows that; and no Deny"
+            )
+        };
+        let judge = |map: &Map| {
+            cairn_cluster::Registers::bucket_in(map, self.bucket().id).or_s3_error()?;
+            self.owns_in(map, address, operation).then_some(()).ok_or_else(denial)
+        };
+        coordinator.look_up(judge).await.or_s3_error()?
+    }
+
+    fn owns_in(&self, map: &Map, address: Address, operation: &'static str) -> bool {
+        let signer = self.signer.as_ref().and_then(|it| it.current(map).ok());
+        let Some((signer, access)) = signer.zip(self.bucket.as_ref()) else { return false };
+        let usage = access.usage.at(address, operation);
+        let owns = access.renewed_in(map).check(Some(&signer), Right::Owner, &usage).is_ok();
+        if owns {
+            self.relied_on.get_or_init(|| self.policies_in(map).into());
+        }
+        owns
     }
 }

@@ -11,8 +11,12 @@ use cairn_map::{AccessKey, Bucket, Map};
 use hyper::StatusCode;
 use s3s::{HttpResponse, S3Error, S3Result, s3_error};
 
-use super::{Access, Permit, Signer, check, unknown_key};
+use super::{Access, Permit, unknown_key};
+use crate::guard::policy::{BucketTerms, StoredPolicy};
 use crate::guard::{Input, Operation};
+
+/// The policy of a request's key, and the terms of its bucket and its source.
+pub type Policies = (Option<StoredPolicy>, [Option<BucketTerms>; 2]);
 
 /// The permit of a request that is being carried out.
 pub struct InUse {
@@ -28,8 +32,10 @@ impl InUse {
     pub fn new(permit: Permit, coordinator: &Coordinator, operation: &Operation) -> Arc<Self> {
         let node = coordinator.node().clone();
         let renew = || permit.renewed_in(&node.peek_map()).ok().map(Box::new);
-        let renewed =
-            (operation.input == Input::Xml && permit.bucket.is_some()).then(renew).flatten();
+        let renewed = (matches!(operation.input, Input::Xml | Input::Json)
+            && permit.bucket.is_some())
+        .then(renew)
+        .flatten();
         Arc::new(Self { permit, renewed, node, is_read: operation.is_read() })
     }
 
@@ -55,23 +61,42 @@ impl InUse {
         if map.epoch() != first.judged_in && first.renewed_in(&map)?.has_less_than(first) {
             return Err(narrowed());
         }
-        Ok(())
+        // Its other actions are not kept, so any change of a policy may have been about those.
+        let relied_on =
+            self.permit.relied_on.get().filter(|_| map.epoch() != self.permit.judged_in);
+        match relied_on {
+            Some(then) if **then != self.permit.policies_in(&map) => Err(narrowed()),
+            _ => Ok(()),
+        }
     }
 }
 
 impl Permit {
     /// The same under `map`, if that allows it. Time is not looked at: what began in time may end late.
     fn renewed_in(&self, map: &Map) -> S3Result<Self> {
-        let Self { mut signer, mut bucket, mut source, .. } = self.clone();
-        if let Some(Signer { key, .. }) = &mut signer {
-            *key = map.access_key(&key.id).ok_or_else(unknown_key)?.clone();
-        }
-        for Access { bucket, right, usage } in bucket.iter_mut().chain(source.as_deref_mut()) {
-            // The coordinator knows what to say of a bucket that has gone.
-            *bucket = map.bucket(bucket.id).unwrap_or(bucket).clone();
-            check(signer.as_ref(), *right, bucket, usage)?;
-        }
-        Ok(Self { signer, bucket, source, judged_in: map.epoch() })
+        let renew = |it: &super::Signer| {
+            map.access_key(&it.key.id).map(|key| it.with(key, map)).ok_or_else(unknown_key)
+        };
+        let signer = self.signer.as_ref().map(renew).transpose()?;
+        let [bucket, source] = self.accesses().map(|access| access.map(|it| it.renewed_in(map)));
+        bucket.iter().chain(&source).try_for_each(|it| it.check_own(signer.as_ref()))?;
+        let (source, relied_on) = (source.map(Box::new), Default::default());
+        Ok(Self { signer, bucket, source, judged_in: map.epoch(), relied_on })
+    }
+
+    fn accesses(&self) -> [Option<&Access>; 2] {
+        [self.bucket.as_ref(), self.source.as_deref()]
+    }
+
+    /// Those that it was admitted by.
+    pub(super) fn policies(&self) -> Policies {
+        let of_key = self.signer.as_ref().and_then(|it| it.policy.clone());
+        (of_key, self.accesses().map(|access| access.map(|it| it.terms.clone())))
+    }
+
+    pub(super) fn policies_in(&self, map: &Map) -> Policies {
+        let of_key = self.signer.as_ref().and_then(|it| StoredPolicy::of_key(map, &it.key.id));
+        (of_key, self.accesses().map(|access| access.map(|it| it.renewed_in(map).terms)))
     }
 
     fn has_less_than(&self, earlier: &Self) -> bool {
