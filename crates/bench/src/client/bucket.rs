@@ -66,6 +66,14 @@ impl Client {
             ),
         };
         let create = Request { payload: Payload::Text(&location), ..Request::new("PUT", None) };
-        self.call(create).await.map(|_| true)
+        match self.call(create).await {
+            // Another process was quicker.
+            Err(Failure { cause: Cause::Status { code, .. }, .. })
+                if code == "BucketAlreadyOwnedByYou" =>
+            {
+                Ok(false)
+            }
+            created => created.map(|_| true),
+        }
     }
 }

@@ -20,10 +20,11 @@ pub struct S3 {
 impl S3 {
     pub fn new(manifest: &Manifest, node: usize, bucket: &str) -> Self {
         let url = manifest.nodes[node].s3.parse().unwrap();
+        // Only there can a creation be repeated, as tests do after a fault.
+        let region = manifest.region.replace("us-east-2", "us-east-1");
         Self {
             agent: super::agent(),
-            bucket: Bucket::new(url, UrlStyle::Path, bucket.to_owned(), manifest.region.clone())
-                .unwrap(),
+            bucket: Bucket::new(url, UrlStyle::Path, bucket.to_owned(), region).unwrap(),
             credentials: Credentials::new(&manifest.access_key, &manifest.secret_key),
         }
     }
