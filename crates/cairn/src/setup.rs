@@ -181,6 +181,7 @@ pub async fn run(args: SetupArgs) -> Result<()> {
             let level = config.data_path().max_level;
             let mut changes = Vec::from_iter(args.never_restored.then_some(NEVER_RESTORED));
             changes.extend(enrolments(&configs, level));
+            changes.extend(hosts::listings(&machines, config.s3.domain.as_deref(), level));
             founding.carry_out(&etcd, &changes, level).await?;
             etcd.warnings().iter().for_each(|warning| eprintln!("Warning: {warning}.\n"));
             anyhow::Ok(())

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_map::REPLICAS;
+use cairn_map::{Change, Level, REPLICAS};
 
 use crate::config::Config;
 use crate::operator::tables::table;
@@ -14,6 +14,8 @@ const FORM: &str = "HOST[:PORT] [ZONE [NAME]]";
 /// One line of the list.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Machine {
+    /// Its name in DNS, if it was given by one.
+    pub host: Option<String>,
     pub ip: IpAddr,
     pub port: u16,
     pub zone: String,
@@ -41,6 +43,8 @@ pub fn parse(text: &str, default_port: u16) -> Result<Vec<Machine>> {
         };
         let address = resolve(host, default_port).with_context(|| format!("line {number}"))?;
         let (ip, port) = (address.ip().to_canonical(), address.port());
+        let is_a_name = |it: &&str| it.contains('.') && it.parse::<IpAddr>().is_err();
+        let host = host.split(':').next().filter(is_a_name).map(String::from);
         let name = name.map_or_else(|| format!("n{}", machines.len() + 1), str::to_owned);
         ensure!(names.insert(name.clone()), "line {number}: another node is called {name}");
         let last =
@@ -49,7 +53,7 @@ pub fn parse(text: &str, default_port: u16) -> Result<Vec<Machine>> {
             (port..=last).all(|port| ports.insert((ip, port))),
             "line {number}: another node uses one of the ports {port} to {last}"
         );
-        machines.push(Machine { ip, port, zone: zone.into(), name });
+        machines.push(Machine { host, ip, port, zone: zone.into(), name });
     }
     ensure!(machines.len() >= REPLICAS, "a cluster needs at least {REPLICAS} nodes");
     // Many systems resolve their own name to a loopback address.
@@ -59,6 +63,13 @@ pub fn parse(text: &str, default_port: u16) -> Result<Vec<Machine>> {
         bail!("other machines cannot reach {name} at {ip}; give its address instead of its name");
     }
     Ok(machines)
+}
+
+/// Has the cluster serve S3 at those of the `machines` that were given by a name.
+pub fn listings(machines: &[Machine], domain: Option<&str>, level: Level) -> Vec<Change> {
+    let names =
+        machines.iter().filter_map(|it| cairn_s3::host_to_list(it.host.as_ref()?, domain).ok());
+    names.filter(|_| level >= Level::FOURTH).map(|it| Change::list_host(&it, true)).collect()
 }
 
 /// Whether `line` could be from a spreadsheet, with nothing in the cell after `host`.
@@ -146,7 +157,7 @@ mod tests {
     use super::*;
 
     fn machine(ip: &str, port: u16, zone: &str, name: &str) -> Machine {
-        Machine { ip: ip.parse().unwrap(), port, zone: zone.into(), name: name.into() }
+        Machine { host: None, ip: ip.parse().unwrap(), port, zone: zone.into(), name: name.into() }
     }
 
     fn complaint(hosts: &str) -> String {
@@ -165,6 +176,19 @@ mod tests {
         for end in ["\n", "\r\n", "\r"] {
             assert_eq!(parse(&hosts.replace('\n', end), 9000).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn the_names_of_machines_are_listed_unless_they_would_name_buckets() {
+        let named =
+            |host: &str| Machine { host: Some(host.into()), ..machine("10.0.0.1", 9000, "", "n") };
+        let machines =
+            [named("Alder.lan"), named("n2.s3.lan"), machine("10.0.0.3", 9000, "", "n3")];
+        assert_eq!(
+            listings(&machines, Some("s3.lan"), Level::FOURTH),
+            [Change::list_host("alder.lan", true)]
+        );
+        assert_eq!(listings(&machines, None, Level::THIRD), []);
     }
 
     #[test]

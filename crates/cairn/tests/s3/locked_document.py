@@ -3,6 +3,7 @@
 from functools import partial
 
 from locks import BYPASS, COMPLIANCE, DENIED, EARLY, GOVERNANCE, LATE, LATER, LIFT, configuration, hold, lock_in, retained, retention
+from support import client
 from versioning import VersionedTest, tags
 from wire import Signed
 
@@ -24,7 +25,7 @@ class After(VersionedTest):
 
     def try_what_is_allowed(self, at):
         self.s3.put_object_lock_configuration(Bucket=self.bucket, **configuration())
-        self.s3.create_bucket(Bucket=self.bucket)
+        client(region_name="us-east-1").create_bucket(Bucket=self.bucket)
         self.s3.put_object_legal_hold(**at, **hold("OFF"))
         self.s3.put_object_tagging(**at, **tags("unwanted"))
         self.s3.delete_object_tagging(**at)
