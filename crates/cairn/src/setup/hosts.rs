@@ -145,7 +145,7 @@ fn other_column(zone: &str, name: &str) -> Option<&'static str> {
 
 /// What was read, so that an operator can see a mistake that no check could.
 pub fn describe(machines: &[Machine]) -> String {
-    let row = |Machine { ip, port, zone, name }: &Machine| {
+    let row = |Machine { ip, port, zone, name, .. }: &Machine| {
         let zone = if zone.is_empty() { "-" } else { zone };
         vec![name.clone(), ip.to_string(), port.to_string(), zone.into()]
     };

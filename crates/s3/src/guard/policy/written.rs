@@ -50,7 +50,7 @@ enum Principal {
 }
 
 impl Principal {
-    fn is_everybody(self) -> bool {
+    fn names_everybody(self) -> bool {
         match self {
             Self::Bare(name) => name == "*",
             Self::ByKind(Fields(kinds)) => {
@@ -167,7 +167,7 @@ pub fn statements(json: &str, holder: Holder) -> Result<Vec<Statement>, String> 
 }
 
 fn statement(written: WrittenStatement, holder: Holder) -> Result<Statement, String> {
-    match (holder, written.principal.map(Principal::is_everybody)) {
+    match (holder, written.principal.map(Principal::names_everybody)) {
         (Holder::Bucket, Some(true)) | (Holder::Key | Holder::Session, None) => {}
         (Holder::Bucket, _) => {
             return Err(
