@@ -450,7 +450,7 @@ class NotBuilt(BucketTest):
             (s3.rename_object, key | {"RenameSource": "other"}),
             (s3.put_object_acl, key | {"ACL": "public-read"}),
             (s3.put_bucket_versioning, bucket | {"VersioningConfiguration": {"Status": "Enabled", "MFADelete": "Enabled"}}),
-            (s3.put_bucket_policy, bucket | {"Policy": "{}"}),
+            (s3.put_bucket_website, bucket | {"WebsiteConfiguration": {}}),
             (s3.delete_bucket_metadata_configuration, bucket),
         ]:
             with self.subTest(call.__name__, options=options):

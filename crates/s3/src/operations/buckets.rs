@@ -98,7 +98,8 @@ impl Operations {
             }
             _ => drop(created.or_s3_error()?),
         }
-        if let Some(made) = map.bucket_named(&bucket).filter(|_| enforces_ownership) {
+        let made = map.bucket_named(&bucket).filter(|_| enforces_ownership);
+        if let Some(made) = made.filter(|it| BucketTerms::of(&map, it).takes_acls) {
             self.coordinator
                 .set_terms(Topic::Ownership(made.id), ENFORCED)
                 .await
