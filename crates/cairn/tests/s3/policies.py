@@ -186,6 +186,8 @@ class OfBuckets(WithObjects):
             self.assertEqual(Form(self.s3.generate_presigned_post(self.bucket, "new")).send().status, 403)
             self.s3.upload_part(**upload, PartNumber=2, Body=b"more")
             self.s3.complete_multipart_upload(**upload, **parts)
+            self.put("new", ServerSideEncryption="AES256")
+            self.s3.create_multipart_upload(**self.at("new"), ServerSideEncryption="AES256")
 
     def test_a_later_bucket_of_its_name_has_no_policy(self):
         at = {"Bucket": f"{self.bucket}-2"}
