@@ -30,6 +30,10 @@ Two things stay, and neither is a guess about objects. A disk that remembers tha
 The oracle allowed a revival after any restore, harmed drive or declared loss, and any erasing in a removed bucket. It now allows a revival or a purge only after an operator's order, and the erasing of an object only if the members have it, a tombstone covers it, or it was purged.
 At the end of a run the simulated operator revives a bucket in which clients miss an object after such a fault. Any other is held to have been empty, and is then revived or purged by the dice.
 
+The usual workload seldom removes a bucket, so no object was left to the operator in 1,900 runs. With most requests sent to one that keeps being removed, 2,732 runs had 22 revivals or purges by the dice, and 14 revivals that were needed.
+One of those runs failed, over the mode of versioning that a restore had lost in a bucket that still existed. Its cause was not found.
+
+The outside scripts on exports pass unchanged, and none had a removed bucket for its subject.
 Scenes that expected a revival now demand that the removal stands, that the object is counted, and that the command gives it. Those that expected a retired disk demand the same, and that the disk serves.
 Three scenes went with their subjects: the sweep's wait for a hung member, the replacing of a retired disk, and the reads of a bucket that a long absence had revived. `kept_values.rs` has the first's missed delete, and two scenes of `catalogs.rs` still make those reads.
 

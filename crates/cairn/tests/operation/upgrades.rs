@@ -118,6 +118,47 @@ fn a_cluster_is_upgraded_node_by_node_under_load_and_no_request_fails() {
     assert_eq!(load.finish(&cluster, 0), NO_FAILURES);
 }
 
+/// A node of each release misses a bucket's deletes and its removal, and an upgraded one is then drained.
+#[test]
+fn buckets_that_are_removed_during_an_upgrade_stay_removed_and_hold_nothing_up() {
+    let etcd = EtcdCluster::start();
+    let mut cluster = Cluster::set_up_with(&etcd, NODES.len(), &["--set", "cluster.max_level=1"]);
+    NODES.into_iter().for_each(|node| cluster.spawn_program(&old_program(), node, &["--format"]));
+    NODES.into_iter().for_each(|node| cluster.wait_until_ready(node));
+    let start = |cluster: &mut Cluster, node, as_old| {
+        let program = if as_old { old_program() } else { cairn().get_program().into() };
+        cluster.spawn_program(&program, node, &[]);
+        cluster.wait_until_ready(node);
+        cluster.wait_until_whole();
+    };
+    let upgrade = |cluster: &mut Cluster, node| {
+        cluster.end(node, Signal::TERM);
+        hold_to_old_level(cluster, node, false);
+        start(cluster, node, false);
+    };
+    cluster.wait_until_whole();
+    [0, 1].into_iter().for_each(|node| upgrade(&mut cluster, node));
+    for (away, as_old) in [(1, false), (2, true)] {
+        let (bucket, keys) =
+            (cluster.s3(0, &format!("missed-by-{away}")), || (0..40).map(|it| it.to_string()));
+        bucket.create_bucket().unwrap();
+        keys().for_each(|key| bucket.put(&key, b"old").unwrap());
+        cluster.end(away, Signal::TERM);
+        keys().for_each(|key| eventually("a delete", || bucket.delete(&key)));
+        eventually("a removal", || bucket.delete_bucket());
+        start(&mut cluster, away, as_old);
+    }
+    cluster.admin(&["drain", "n2"]).unwrap();
+    [2, 3].into_iter().for_each(|node| upgrade(&mut cluster, node));
+    cluster.wait_for_status("the drain to end", |it| it.to_move == 0);
+    eventually("the new level", || cluster.admin(&["raise-level", "--yes"]));
+    for kept in cluster.wait_for_status("any", |_| true).removed_buckets {
+        eventually("a purge", || cluster.admin(&["purge-bucket", &kept.id, "--yes"]));
+    }
+    let status = cluster.wait_for_status("nothing to be kept", |it| it.removed_buckets.is_empty());
+    assert_eq!((status.buckets, status.troubles), (vec![], vec![]));
+}
+
 #[test]
 fn dev_founds_a_cluster_with_every_feature_and_finishes_an_upgrade_by_itself() {
     let status = |cluster: &Cluster| levels(&cluster.wait_for_status("any", |_| true));

@@ -25,7 +25,7 @@ async fn a_new_bucket_is_usable_at_once_through_a_node_that_has_not_heard_of_it(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_bucket_goes_only_when_empty_and_takes_its_keys_with_it() {
+async fn a_bucket_goes_only_when_empty_and_leaves_only_tombstones() {
     let stage = Stage::new().await;
     stage.put("k", &body(1, 10)).await.unwrap();
     stage.client.create_upload(&stage.bucket, "open", body(2, 10)).await.unwrap();
@@ -35,7 +35,8 @@ async fn a_bucket_goes_only_when_empty_and_takes_its_keys_with_it() {
     assert_eq!(stage.put("k", &body(1, 10)).await, Err(Error::NoSuchBucket));
     stage.announce().await;
     stage.calls("").await;
-    assert_eq!((stage.stat(1, "k").await, stage.objects_on(1).await), (None, 0));
+    let value = stage.stat(1, "k").await.map(|it| it.object);
+    assert_eq!((value, stage.objects_on(1).await), (Some(None), 0));
 }
 
 #[tokio::test(start_paused = true)]
