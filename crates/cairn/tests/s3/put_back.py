@@ -192,7 +192,7 @@ class Versions(ExportTest):
         said = self.put_back_at_home()
         self.assertEqual(facts(old, self.bucket), before)
         self.assertEqual(facts(old, f"{self.bucket}-put-back"), exported)
-        missing = [f"{self.bucket}: deleted, replaced or lost on the cluster's side: \"{key}\", version {it}" for key, it in gone]
+        missing = [f'{self.bucket}: deleted, replaced or lost on the cluster\'s side: "{key}", version {it}' for key, it in gone]
         self.assertCountEqual(said.splitlines()[1:-1], missing)
 
         # An old version is not made current if the newest cannot follow it.
@@ -239,7 +239,7 @@ class Undeleted(ExportTest):
         before = facts(old, self.bucket)
         said = self.put_back_at_home()
         self.assertEqual(facts(old, self.bucket), before)
-        missing = f"{self.bucket}: deleted, replaced or lost on the cluster's side: \"undeleted\", version {marker}"
+        missing = f'{self.bucket}: deleted, replaced or lost on the cluster\'s side: "undeleted", version {marker}'
         self.assertEqual(said.splitlines()[1:-1], [missing])
 
 
@@ -269,7 +269,7 @@ class ManyKeys(ExportTest):
             list(pool.map(lambda nth: old.put_object(**self.at(f"{nth:04}")), range(1010)))
         self.export()
         old.delete_object(**self.at("1005"))
-        missing = f"{self.bucket}: deleted, replaced or lost on the cluster's side: \"1005\", version null"
+        missing = f'{self.bucket}: deleted, replaced or lost on the cluster\'s side: "1005", version null'
         self.assertEqual(self.put_back_at_home("--compare").splitlines(), [missing, "Keys put back: 0. Failures: 0."])
         self.assertEqual([it["Name"] for it in old.list_buckets()["Buckets"]], [self.bucket])
 
