@@ -100,7 +100,7 @@ class PassedOver(WithObject):
         ]:
             for method, target in targets:
                 is_read = ("-lock-" in name or "-encryption" in name) and (method, target) in [("PUT", "/key"), ("POST", "/key?uploads")]
-                is_read |= "-customer-" in name and (method, target) == ("GET", "/key")
+                is_read |= "-encryption" in name and (method, target) == ("GET", "/key")
                 expected = (400, "InvalidArgument") if is_read else (400, "InvalidToken") if name.endswith("token") else REFUSED
                 target = f"/{self.bucket}{target}"
                 in_query = f"{target}{'&' if '?' in target else '?'}{name}=1"

@@ -375,3 +375,19 @@ impl Keys {
         Ok(count)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Under any other name, a stored key could be neither found nor erased.
+    #[test]
+    fn a_key_keeps_its_stored_name() {
+        let id = FolderKeyId {
+            nonce: [0, 1, 2, 3, 4, 5, 6, 7],
+            ..FolderKeyId::new(BucketId(9), b"users/7/")
+        };
+        assert_eq!(id.name(), "12de5ff0300a979c08621972d41879e6/0001020304050607");
+        assert_eq!(FolderKeyId::parse(&id.name()).unwrap(), id);
+    }
+}

@@ -29,7 +29,8 @@ const CUSTOMER_OF_SOURCE: [&str; 3] = [
 pub fn is_taken_by(operation: &str, header: &str) -> bool {
     let makes_object = matches!(operation, "PutObject" | "CopyObject" | "CreateMultipartUpload");
     match header {
-        METHOD | KMS_KEY => makes_object,
+        METHOD => makes_object || matches!(operation, "GetObject" | "HeadObject"),
+        KMS_KEY => makes_object,
         _ if CUSTOMER_OF_SOURCE.contains(&header) => {
             matches!(operation, "CopyObject" | "UploadPartCopy")
         }
@@ -55,7 +56,7 @@ pub enum Asked {
 }
 
 impl Asked {
-    /// Of the object that the request reads or writes.
+    /// Of the object that the request writes.
     pub(crate) fn in_headers(headers: &HeaderMap) -> S3Result<Self> {
         let method = headers.get(METHOD).map(HeaderValue::as_bytes);
         match (method, Self::customer_in(headers, CUSTOMER)?) {
@@ -67,6 +68,14 @@ impl Asked {
             }
             (None, _) if headers.contains_key(KMS_KEY) => Err(stray_kms_key()),
             (None, asked) => Ok(asked),
+        }
+    }
+
+    /// The same for a read, which S3 does not let name a method.
+    pub(crate) fn of_read(headers: &HeaderMap) -> S3Result<Self> {
+        match headers.contains_key(METHOD) {
+            true => Err(s3_error!(InvalidArgument, "send {METHOD} only with a write")),
+            false => Self::customer_in(headers, CUSTOMER),
         }
     }
 

@@ -33,7 +33,7 @@ impl Operations {
         let object = self.open(request.place()?, ByteRange::Nothing, headers).await?;
         let (mut record, mut annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
         let ObjectInfo { attributes, version_id, .. } = object.info;
-        Asked::in_headers(headers)?.open(object.envelope())?;
+        Asked::of_read(headers)?.open(object.envelope())?;
 
         let (mut output, mut etag) = (GetObjectAttributesOutput::default(), None);
         let lists = headers.get_all(X_AMZ_OBJECT_ATTRIBUTES).into_iter();

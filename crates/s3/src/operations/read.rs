@@ -196,8 +196,7 @@ impl Operations {
         connection: &Arc<Connection>,
     ) -> S3Result<s3s::Body> {
         let size_bytes = object.range.end - object.range.start;
-        let mut body =
-            object.content(&self.keys, &Asked::in_headers(&request.parts.headers)?).await?;
+        let mut body = object.content(&self.keys, &Asked::of_read(&request.parts.headers)?).await?;
         // Waiting for this lets a failure be an error with a reason, rather than a broken connection.
         let first = body.next().await?.unwrap_or_default();
         let sent_bytes = &self.metrics.sent_bytes;
@@ -296,7 +295,7 @@ fn headers_of(
 ) -> S3Result<HeaderMap> {
     let Parts { headers: request, uri, .. } = parts;
     let (size_bytes, attributes) = (object.info.content_bytes(), &object.info.attributes);
-    Asked::in_headers(request)?.open(object.envelope())?;
+    Asked::of_read(request)?.open(object.envelope())?;
     let (record, tags) = ObjectRecord::decode_with_tags(&object.metadata)?;
     let mut headers = HeaderMap::with_capacity(12);
     headers.insert(header::ETAG, text::etag_header(attributes));
