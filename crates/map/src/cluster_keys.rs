@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Map, Refusal};
+use crate::{Epoch, Map};
 
 /// One key, as it is wrapped now. Of two with one id, the greater is kept.
 ///
@@ -46,14 +46,13 @@ impl Map {
     }
 
     /// It fences, so that no node goes on writing with a master key that is about to be destroyed.
-    pub(crate) fn keep_keys(&mut self, keys: &[ClusterKey]) -> Result<(), Refusal> {
+    pub(crate) fn keep_keys(&mut self, keys: &[ClusterKey]) {
         for key in keys {
             if self.lacks_key(key) {
                 self.additions.keys.insert(key.id, key.clone());
                 self.fenced_at = self.epoch;
             }
         }
-        Ok(())
     }
 }
 
@@ -62,7 +61,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Change, Checksum, ClusterId, Level};
+    use crate::{Change, Checksum, ClusterId, Level, Refusal};
 
     /// Adds a key, and wraps all with `master`.
     fn rotation(map: &Map, id: u64, master: &'static str) -> Change {

@@ -23,6 +23,7 @@ mod config;
 mod cors;
 mod description;
 pub mod encryption;
+mod envelope;
 mod error;
 mod frontend;
 mod guard;

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{Checksum, Scheme};
-use crate::encryption::Envelope;
+use crate::envelope::Envelope;
 use crate::parts::Layout;
 use crate::tags::Tags;
 

@@ -26,7 +26,10 @@ impl Map {
                 let bucket = Bucket::new(id, name, created_ms, grouping_depth, Epoch(0));
                 self.add_bucket(Bucket { opened_at: self.epoch, ..bucket })
             }
-            CatalogEntry::Key(ref key) => self.keep_keys(std::slice::from_ref(key)),
+            CatalogEntry::Key(ref key) => {
+                self.keep_keys(std::slice::from_ref(key));
+                Ok(())
+            }
             // Any entry brings its level back.
             CatalogEntry::Level(_) => Ok(()),
             CatalogEntry::Revoked { ref id, times } => {

@@ -21,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::keys::master_of;
 use super::{Keys, key_gone, key_unavailable};
+use crate::envelope::FolderKeyId;
 use crate::error::{OrS3Error, from_cluster};
 use crate::text;
 
@@ -46,14 +47,6 @@ fn homes(map: &Map) -> Vec<Arc<Bucket>> {
         .take_while(|it| is_home_of_keys(&it.name))
         .cloned()
         .collect()
-}
-
-/// Names one key of one folder.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct FolderKeyId {
-    /// A digest of the bucket's id and the folder's name, which may be too long to repeat.
-    folder: [u8; 16],
-    nonce: [u8; 8],
 }
 
 impl FolderKeyId {

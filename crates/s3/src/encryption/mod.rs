@@ -12,47 +12,16 @@ mod read;
 pub(crate) mod request;
 mod write;
 
-use cairn_cipher::Wrapped;
 use hyper::StatusCode;
 use s3s::{S3Error, S3ErrorCode};
-use serde::{Deserialize, Serialize};
 
 pub use self::folders::{FolderKey, Rewrapped, is_home_of_keys};
 pub use self::keys::{Keys, MasterKeys};
 pub use self::read::{Content, Object};
 pub use self::request::Asked;
 pub use self::write::{Sealing, Writer};
-
-/// An object's key, as it is stored. An upload's parts share that of their upload.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Envelope {
-    scope: Scope,
-    key: Wrapped,
-}
-
-/// Which key has wrapped an object's.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum Scope {
-    /// The [cluster key](cairn_map::ClusterKey) with this id.
-    Cluster(u64),
-    /// One that can be erased.
-    Folder(folders::FolderKeyId),
-    /// One that the client sends with each request.
-    Customer,
-}
-
-impl Envelope {
-    /// The id of the cluster key that opens it, if one does.
-    pub fn cluster_key(&self) -> Option<u64> {
-        let Scope::Cluster(id) = self.scope else { return None };
-        Some(id)
-    }
-
-    /// Whether only its client has the key to it.
-    pub fn is_customers(&self) -> bool {
-        self.scope == Scope::Customer
-    }
-}
+pub use crate::envelope::Envelope;
+use crate::envelope::Scope;
 
 /// Clients try again after this status, and a balancer may then choose a node that has the key.
 fn key_unavailable(why: impl ToString) -> S3Error {
