@@ -37,7 +37,9 @@ pub struct NewBucket {
     pub grouping_depth: u8,
     pub has_versions: bool,
     pub has_lock: bool,
+    #[serde(default)]
     pub encryption: Bytes,
+    #[serde(default)]
     pub key_depth: u8,
 }
 
