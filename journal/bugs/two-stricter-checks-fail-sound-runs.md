@@ -11,4 +11,8 @@ To the node, such reads are a damaged index. It could open the store again befor
 The seeds are those of commit e98f8915. Both checks are still stricter than they were in 0.2.0, where any drive's leaf excused every disk, and one date excused a whole name.
 
 A second reader found the first check too wide. Failed reads now excuse only the divergence of that drive's own disk, and a lost leaf counts only after a fault has changed the drive.
-That reader holds that a disk which stays closed after passing read errors falls short of P6, so that the old check was right. That excuse is still there.
+That reader holds that a disk which stays closed after passing read errors falls short of P6, so that the old check was right.
+
+**The reader was right, and the excuse is gone.** P6 says that the cluster heals with no operator, and the excuse let one replace a healthy drive. But Cairn does not need it. A store gives a leaf up only after eight reads in a row have failed, each beside a control read, which at a tenth is once in 10^8.
+With the excuse removed, 700 runs of `restores` were made in which every rot was such a spell, and twenty times as frequent: 3,554 spells and 563 rebuilds, and no disk lacked its timeline. `reads_that_fail_now_and_then_make_no_disk_diverge_after_a_rebuild` has none in 144 openings.
+Seed 132 cannot be replayed, as its commit is not in this history. So its cause is not known, and if it comes again a run will fail.

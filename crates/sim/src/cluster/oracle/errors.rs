@@ -185,12 +185,8 @@ pub fn may_have_diverged(world: &World, drive: &Drive) -> bool {
         let mut since_spoilt = past.iter().skip_while(|it| !it.is_spoilt());
         since_spoilt.any(|it| it.outline().has_lost_a_leaf())
     };
-    let is_its_divergence = |it: &Change| matches!(it, Change::NoteDiverged { disk, .. } if has_held(world, drive, disk.0));
-    let misread_then =
-        |it: &Revision| drive.has_misread_by(it.at) && it.changes.iter().any(is_its_divergence);
-    let is_damaged = || world.registry.revisions().iter().any(misread_then) || has_lost_a_leaf();
     let is_excused = is_excused
-        || (world.map().rebuilt_at() > Epoch(0) && is_damaged())
+        || (world.map().rebuilt_at() > Epoch(0) && has_lost_a_leaf())
         || has_missed_a_rebuild(world, drive);
     is_excused.then(|| Excuse::Diverged.invoke()).is_some()
 }

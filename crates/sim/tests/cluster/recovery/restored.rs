@@ -1,12 +1,13 @@
 //! A registry that is restored from a backup, and written to before anybody who knows better can.
 
 use cairn_cluster::Operation;
+use cairn_disk::Faults;
 use cairn_map::registry::{Call, Position, Snapshot, State};
 use cairn_map::{Epoch, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, REGISTRY, SimRegistry};
-use cairn_sim::cluster::{Crash, Files, Machine, WINDOW_BYTES, ms, simulate_fork, until};
+use cairn_sim::cluster::{Crash, Files, Layout, Machine, WINDOW_BYTES, ms, simulate_fork, until};
 
 use crate::stage::*;
 
@@ -242,6 +243,30 @@ fn storms_across_a_fork_break_no_promise() {
     let counters = campaign(60).run(simulate_fork).expect_no_violation();
     for path in ["a restored registry was written to", "other-history-refused"] {
         assert!(counters.get(path) > 0, "no run reached: {path}");
+    }
+}
+
+#[test]
+fn reads_that_fail_now_and_then_make_no_disk_diverge_after_a_rebuild() {
+    let reading_every_leaf = |layout: &mut Layout| {
+        (layout.store.index_cache_bytes, layout.store.memtable_bytes) = (0, 500);
+    };
+    let healthy = Faults::default();
+    for faults in [Faults { read_error: 0.1, ..healthy }, Faults { read_flip: 0.1, ..healthy }] {
+        let counters = holds_with(reading_every_leaf, async move |stage| {
+            let set = |faults| {
+                [A, B, C].map(|it| stage.machine(it).drives()[0].disk().set_faults(faults))
+            };
+            set(faults);
+            stage.let_reports_pass().await;
+            stage.registry.restore(State::default());
+            [A, B, C].into_iter().for_each(|node| stage.restart(node));
+            stage.order(REBUILD).await?;
+            stage.until_whole().await?;
+            set(healthy);
+            Ok(())
+        });
+        assert_eq!(counters.get("disk-without-timeline"), 0);
     }
 }
 
