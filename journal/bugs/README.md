@@ -266,6 +266,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Puts are refused for a while after a node returns to a small, well-filled cluster](no-room-after-a-node-returns.md) | **partly fixed** |
 | [Partitions stay at one copy while others get their third](third-copies-take-the-room-of-second-ones.md) | **partly fixed** |
 | [A restart of another node lifts the stop of a rebuild](a-restart-lifts-the-stop-of-a-rebuild.md) | fixed |
+| [Scraps wait for a seal that nobody asks for](scraps-wait-for-a-seal.md) | fixed |
 | [A rebuild underrates what is stored, and fills disks beyond its limits](a-rebuild-underrates-what-is-stored.md) | **open** |
 | [Overloaded and short of processors, a node serves gets and almost no large puts](puts-starve-on-a-node-short-of-processors.md) | fixed |
 | [Copies that wait for a silent source make a healthy disk refuse every request](waiting-copies-stall-a-disk.md) | **open** |

@@ -2,11 +2,12 @@
 //! uploads, parts that outlived their upload, tags that outlived their object, claims whose
 //! coordinator has gone, and salvaged values and scraps that have been replaced.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use cairn_map::{BucketId, Day, Map};
+use cairn_map::{BucketId, Change, Day, Epoch, Map, Members, PartitionId};
 use cairn_store::{Key, Reader, Stat, Version};
 use futures::future::{select, try_join_all};
 
@@ -23,16 +24,28 @@ use crate::{Error, Node, Sender, UploadId, pieces};
 const PAGE_ENTRIES: usize = 256;
 /// While values of removed buckets arrive, they are counted up to so many times in `sweep_every`.
 const COUNTS_PER_SWEEP: u32 = 100;
+/// The disk that left a scrap gets so many times `sweep_every` to ask for its seal.
+const SWEEPS_BEFORE_A_SEAL: u32 = 5;
+
+/// The seals that scraps are waiting for.
+type Seals = BTreeMap<PartitionId, Epoch>;
 
 impl Maintenance {
     pub(super) async fn keep_sweeping(&self) {
         let (runtime, config) = (&self.node.env.runtime, &self.node.config);
         let job = self.node.disk_job("sweep", self.replica.disk, "passes");
-        let mut rebuild = SeenRebuild::new(&self.node);
+        let (mut rebuild, mut waiting_since) = (SeenRebuild::new(&self.node), None);
         loop {
             let grounds = grounds_in(&self.node.peek_map());
             rebuild.renew(&self.node);
-            job.attempt(Blocker::Index, self.sweep(rebuild)).await.ok();
+            let mut seals = Seals::new();
+            job.attempt(Blocker::Index, self.sweep(rebuild, &mut seals)).await.ok();
+            let now = self.node.now();
+            waiting_since = waiting_since.or(Some(now)).filter(|_| !seals.is_empty());
+            if waiting_since.is_some_and(|it| now - it > config.sweep_every * SWEEPS_BEFORE_A_SEAL)
+            {
+                self.ask_for(seals).await;
+            }
             // The jitter keeps a partition's replicas from all expiring the same uploads.
             let jitter = config.sweep_every.mul_f64(runtime.random() as f64 / u64::MAX as f64);
             let changed = self.node.map_where(|map| grounds_in(map) != grounds);
@@ -45,8 +58,19 @@ impl Maintenance {
         }
     }
 
+    /// The disk that left a scrap asks for its seal. But it may be gone, and with no tombstones no other would.
+    async fn ask_for(&self, seals: Seals) {
+        for (partition, seal) in seals {
+            let now = self.node.peek_map().partition(partition);
+            if now.is_some_and(|it| it.seal < seal && it.doubt.is_none()) {
+                tracing::debug!(path = "seal-for-a-scrap");
+                self.node.propose(Change::Seal { partition, seal }).await.ok();
+            }
+        }
+    }
+
     /// Visits each bucket that has keys on the disk, skipping the objects of those that exist.
-    async fn sweep(&self, rebuild: SeenRebuild) -> Result<(), Refusal> {
+    async fn sweep(&self, rebuild: SeenRebuild, seals: &mut Seals) -> Result<(), Refusal> {
         let mut next = Some(key::bucket_start(BucketId(1)));
         let (mut kept, mut last_read) = (Count::default(), None);
         let (mut limit, mut old_uploads) = (1, OldUploads::default());
@@ -75,7 +99,8 @@ impl Maintenance {
                     Kind::Salvage => self.review_salvage(&key, stat.version).await,
                     Kind::Spare => self.review_spare(&key, stat).await,
                     Kind::Scrap | Kind::PartScrap => {
-                        if self.is_needless_scrap(&key, stat, &mut last_read).await == Some(true) {
+                        let is_needless = self.is_needless_scrap(&key, stat, &mut last_read, seals);
+                        if is_needless.await == Some(true) {
                             self.coordinator.erase(&key).await.ok();
                         }
                     }
@@ -168,12 +193,19 @@ impl Maintenance {
         scrap: &Key,
         kept: Stat,
         last_read: &mut Option<(Key, Version)>,
+        seals: &mut Seals,
     ) -> Option<bool> {
         let (key, end) = key::scrap_of(scrap)?;
-        let floor = self.node.route(&key).ok()?.floor;
+        let Members { partition, floor, .. } = *self.node.route(&key).ok()?;
+        let mut awaits_floor = || {
+            let seal = Epoch(kept.version.born_in() + 1);
+            if floor < seal {
+                seals.entry(partition).and_modify(|it| *it = seal.max(*it)).or_insert(seal);
+            }
+            floor < seal
+        };
         let Some(own) = self.replica.store.open(key.clone()).await.ok()? else {
-            let is_void = kept.version.born_in() < floor.0;
-            return Some(is_void && self.coordinator.stat(&key, false).await == Ok(None));
+            return Some(!awaits_floor() && self.coordinator.stat(&key, false).await == Ok(None));
         };
         let held = *own.stat();
         // An index knows nothing of rot that nobody has met.
@@ -187,7 +219,7 @@ impl Maintenance {
                 can_read(&own, 0..held.size_bytes()).await?;
                 *last_read = newer;
             }
-        } else if kept.version.born_in() >= floor.0 {
+        } else if awaits_floor() {
             return Some(false);
         }
         Some(self.is_current(&key, Some(held)).await)

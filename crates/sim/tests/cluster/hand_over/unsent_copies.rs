@@ -373,6 +373,25 @@ fn a_disk_asks_for_the_seal_that_lets_a_rotten_failed_put_go() {
     }
 }
 
+#[test]
+fn the_members_ask_for_it_if_that_disk_is_gone_and_has_left_scraps() {
+    holds_uncached(async |stage| {
+        let _no_seal = stage.hold_change(A, "Seal");
+        drop(leave_with_a_rotten_failed_put(&stage).await?);
+        until("A keeps its copy", || trace::counted("unreadable-copy-kept") > 0).await?;
+        stage.machine(A).die();
+        let has_scraps = |node| {
+            let autopsy = stage.machine(node).drives()[0].contents().autopsy();
+            autopsy
+                .entries
+                .iter()
+                .any(|(key, it)| Kind::Scrap.is_kind_of(key) && it.object.is_some())
+        };
+        assert!([B, C, D].into_iter().any(has_scraps));
+        until("the scraps have gone", || ![B, C, D].into_iter().any(has_scraps)).await
+    });
+}
+
 /// A floor takes three members, and no other disk could have the seat of A. Without a new node, the
 /// finale's operator must put in the blank drive that A asks for.
 #[test]
