@@ -15,9 +15,10 @@ mod target;
 mod trust;
 mod verify;
 
+pub use client::{Signer, Stream, connect, escape};
 pub use load::workload::{Choice, Sampler, Workload};
 pub use load::{BenchArgs, bench};
 pub use sizes::Sizes;
-pub use target::Target;
+pub use target::{Credentials, Node, Target};
 pub use trust::authorities;
 pub use verify::{Findings, Plan, Probe, Silence, Verifier, VerifyArgs, verify};

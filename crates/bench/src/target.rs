@@ -75,8 +75,10 @@ impl TargetArgs {
 /// A store to send requests to.
 #[derive(Clone)]
 pub struct Target {
-    pub(crate) credentials: Credentials,
-    pub(crate) nodes: Vec<Node>,
+    /// The key to sign with.
+    pub credentials: Credentials,
+    /// Its endpoints.
+    pub nodes: Vec<Node>,
     pub(crate) bucket: String,
     /// Whether the bucket must have versioning enabled.
     pub(crate) is_versioned: bool,
@@ -85,21 +87,26 @@ pub struct Target {
     pub(crate) pid_files: Vec<PathBuf>,
 }
 
+/// What signs requests. It holds a secret, so it has no `Debug`.
 #[derive(Clone, Deserialize)]
-pub(crate) struct Credentials {
+pub struct Credentials {
+    /// The key's id.
     pub access_key: String,
+    /// Its secret.
     pub secret_key: String,
+    /// What requests are signed for.
     pub region: String,
 }
 
+/// One endpoint of a store.
 #[derive(Clone)]
-pub(crate) struct Node {
-    pub name: String,
+pub struct Node {
+    pub(crate) name: String,
     /// What goes in the `Host` header.
     pub authority: String,
-    pub host: String,
-    pub port: u16,
-    pub tls: Option<TlsConnector>,
+    pub(crate) host: String,
+    pub(crate) port: u16,
+    pub(crate) tls: Option<TlsConnector>,
 }
 
 #[derive(Deserialize)]
@@ -159,7 +166,8 @@ impl Target {
 }
 
 impl Node {
-    fn parse(name: &str, url: &str, authority_file: Option<&Path>) -> Result<Self> {
+    /// The endpoint at `url`, whose certificate is judged as [`trust::authorities`] says.
+    pub fn parse(name: &str, url: &str, authority_file: Option<&Path>) -> Result<Self> {
         let advice = || format!("the endpoint {url} is not of the form http(s)://HOST[:PORT]");
         let uri: hyper::Uri = url.parse().with_context(advice)?;
         let (Some(scheme @ ("http" | "https")), Some(authority), "/") =

@@ -48,6 +48,10 @@ enum Program {
     Node(node::NodeArgs),
     /// Shows a cluster's state, and changes its nodes, disks and keys
     Admin(operator::AdminArgs),
+    /// Copies a bucket from any S3 store, with all its versions. Run it again to resume, or to catch up
+    Import(cairn_transfer::ImportArgs),
+    /// Brings a versioned bucket back as of a time
+    Restore(cairn_transfer::RestoreArgs),
     /// Measures any S3 store under load, verifying every answer
     Bench(Box<cairn_bench::BenchArgs>),
     /// Checks a running store against the reference model
@@ -69,6 +73,8 @@ impl Cli {
             Program::Setup(args) => setup::run(args)?,
             Program::Node(args) => return Ok(log_failure(node::run(args))),
             Program::Admin(args) => return operator::run(args),
+            Program::Import(args) => return cairn_transfer::import(args),
+            Program::Restore(args) => return cairn_transfer::restore(args),
             Program::Bench(args) => return cairn_bench::bench(*args),
             Program::Verify(args) => return operator::verify(args),
             Program::CheckConfig(args) => config::check(&args)?,

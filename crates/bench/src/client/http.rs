@@ -14,7 +14,8 @@ use crate::target::Node;
 
 const BUFFER_BYTES: usize = 128 << 10;
 
-trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+/// A connection, with or without TLS.
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 /// A request's body.
@@ -85,18 +86,20 @@ async fn within<T>(
     Ok(tokio::time::timeout(patience, io).await.map_err(|_| Cause::Timeout)??)
 }
 
+/// Connects to `node`, over TLS if its URL says so.
+pub async fn connect(node: &Node) -> std::io::Result<Box<dyn Stream>> {
+    let tcp = TcpStream::connect((node.host.as_str(), node.port)).await?;
+    tcp.set_nodelay(true)?;
+    let Some(tls) = &node.tls else {
+        return Ok(Box::new(tcp));
+    };
+    let name = ServerName::try_from(node.host.clone()).map_err(std::io::Error::other)?;
+    Ok(Box::new(tls.connect(name, tcp).await?))
+}
+
 impl Connection {
     pub async fn open(node: &Node, patience: Duration) -> Result<Self, Cause> {
-        let connect = async {
-            let tcp = TcpStream::connect((node.host.as_str(), node.port)).await?;
-            tcp.set_nodelay(true)?;
-            let Some(tls) = &node.tls else {
-                return Ok(Box::new(tcp) as Box<dyn Stream>);
-            };
-            let name = ServerName::try_from(node.host.clone()).map_err(std::io::Error::other)?;
-            Ok::<_, std::io::Error>(Box::new(tls.connect(name, tcp).await?) as Box<dyn Stream>)
-        };
-        let stream = match tokio::time::timeout(patience, connect).await {
+        let stream = match tokio::time::timeout(patience, connect(node)).await {
             Ok(result) => result.map_err(|error| Cause::Connect(error.to_string()))?,
             Err(_) => return Err(Cause::Connect("timed out".into())),
         };

@@ -19,14 +19,16 @@ use sha2::{Digest, Sha256};
 use time::OffsetDateTime;
 
 pub use failure::{Cause, Failure, outcome};
+pub use http::{Stream, connect};
 pub use read::Seen;
+pub use sign::{Signer, escape};
 pub use versions::Listed;
 pub use write::Upload;
 
 use crate::object::Namespace;
 use crate::target::Target;
 use http::{Connection, Head, Payload};
-use sign::{EMPTY_PAYLOAD, Signed, Signer, UNSIGNED_PAYLOAD};
+use sign::{EMPTY_PAYLOAD, Signed, UNSIGNED_PAYLOAD};
 
 /// A connection that has been idle for this long is replaced, before a server would close it under
 /// a request.

@@ -1,6 +1,7 @@
 //! Writes request heads signed with AWS Signature Version 4, allocating nothing after the first.
 
 use hmac::{Hmac, Mac};
+use hyper::header::{AUTHORIZATION, HeaderValue, InvalidHeaderValue};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use sha2::{Digest, Sha256};
 use time::OffsetDateTime;
@@ -23,6 +24,7 @@ pub struct Signed<'a> {
     pub payload_hash: &'a str,
 }
 
+/// Signs requests with one key.
 pub struct Signer {
     credentials: Credentials,
     second: Second,
@@ -34,22 +36,20 @@ struct Second {
     timestamp: String,
     /// Has taken in the string to sign, up to the hash of the request.
     mac: Hmac<Sha256>,
-    /// The `Authorization` header, up to the signature.
+    /// The `Authorization` header, up to the names of the signed headers.
     authorization: String,
 }
 
 impl Signer {
+    /// A signer for this key and region.
     pub fn new(credentials: Credentials) -> Self {
         Self { second: Second::new(&credentials, OffsetDateTime::UNIX_EPOCH), credentials }
     }
 
     /// Appends the request line and the signed headers to `out`.
-    pub fn write_head(&mut self, request: &Signed, now: OffsetDateTime, out: &mut Vec<u8>) {
-        if self.second.unix_seconds != now.unix_timestamp() {
-            self.second = Second::new(&self.credentials, now);
-        }
+    pub(super) fn write_head(&mut self, request: &Signed, now: OffsetDateTime, out: &mut Vec<u8>) {
         let Signed { method, path, query, host, payload_hash } = *request;
-        let Second { timestamp, mac, authorization, .. } = &self.second;
+        let second @ Second { timestamp, authorization, .. } = self.second(now);
         let headers = |out: &mut Vec<u8>, gap, end| {
             append(
                 out,
@@ -62,20 +62,56 @@ impl Signer {
         append(out, &[method, "\n", path, "\n", query, "\n"]);
         headers(out, "", "\n");
         append(out, &["\n", SIGNED_HEADERS, "\n", payload_hash]);
-        let request_hash = hex(Sha256::digest(&out[start..]).into());
-        let signature = hex(mac.clone().chain_update(request_hash).finalize().into_bytes().into());
+        let signature = second.sign(&out[start..]);
         out.truncate(start);
 
         let mark = if query.is_empty() { "" } else { "?" };
         append(out, &[method, " ", path, mark, query, " HTTP/1.1\r\n"]);
         headers(out, " ", "\r\n");
-        append(out, &[authorization]);
+        append(out, &["authorization: ", authorization, SIGNED_HEADERS, ", Signature="]);
         out.extend_from_slice(&signature);
         append(out, &["\r\n"]);
+    }
+
+    /// Signs a request of `hyper` with all its headers, and without its body. It must have a `Host`, no
+    /// header twice, and a URL in canonical form.
+    pub fn sign<B>(&mut self, request: &mut hyper::Request<B>) -> Result<(), InvalidHeaderValue> {
+        let (second, headers) = (self.second(OffsetDateTime::now_utc()), request.headers_mut());
+        headers.insert("x-amz-date", second.timestamp.parse()?);
+        headers.insert("x-amz-content-sha256", HeaderValue::from_static(UNSIGNED_PAYLOAD));
+
+        let (uri, out) = (request.uri(), &mut Vec::new());
+        let mut names: Vec<_> = request.headers().keys().map(|name| name.as_str()).collect();
+        names.sort_unstable();
+        append(out, &[request.method().as_str(), "\n", uri.path(), "\n"]);
+        append(out, &[uri.query().unwrap_or_default()]);
+        for &name in &names {
+            let words = request.headers()[name].as_bytes().split(u8::is_ascii_whitespace);
+            append(out, &["\n", name, ":"]);
+            out.extend(words.filter(|word| !word.is_empty()).collect::<Vec<_>>().join(&b' '));
+        }
+        let names = names.join(";");
+        append(out, &["\n\n", &names, "\n", UNSIGNED_PAYLOAD]);
+        let start = format!("{}{names}, Signature=", second.authorization);
+        let value = [start.as_bytes(), &second.sign(out)].concat();
+        request.headers_mut().insert(AUTHORIZATION, value.try_into()?);
+        Ok(())
+    }
+
+    fn second(&mut self, now: OffsetDateTime) -> &Second {
+        if self.second.unix_seconds != now.unix_timestamp() {
+            self.second = Second::new(&self.credentials, now);
+        }
+        &self.second
     }
 }
 
 impl Second {
+    fn sign(&self, canonical_request: &[u8]) -> [u8; 64] {
+        let request_hash = hex(Sha256::digest(canonical_request).into());
+        hex(self.mac.clone().chain_update(request_hash).finalize().into_bytes().into())
+    }
+
     fn new(credentials: &Credentials, now: OffsetDateTime) -> Self {
         let Credentials { access_key, secret_key, region } = credentials;
         let date = format!("{:04}{:02}{:02}", now.year(), u8::from(now.month()), now.day());
@@ -87,10 +123,8 @@ impl Second {
             });
         let scope = scope.join("/");
         mac.update(format!("AWS4-HMAC-SHA256\n{timestamp}\n{scope}\n").as_bytes());
-        let authorization = format!(
-            "authorization: AWS4-HMAC-SHA256 Credential={access_key}/{scope}, \
-             SignedHeaders={SIGNED_HEADERS}, Signature="
-        );
+        let authorization =
+            format!("AWS4-HMAC-SHA256 Credential={access_key}/{scope}, SignedHeaders=");
         Self { unix_seconds: now.unix_timestamp(), timestamp, mac, authorization }
     }
 }

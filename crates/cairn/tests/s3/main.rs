@@ -238,7 +238,31 @@ fn a_locked_document_outlives_its_owners_every_request_and_a_restart() {
 
 #[test]
 fn a_deleted_folder_is_brought_back_as_the_manual_says() {
-    run("undo.Undo", &cluster(&[]));
+    run_with("undo.Undo", &cluster(&[]), &[("CAIRN", cairn().get_program().into())]);
+}
+
+fn import(tests: &str) {
+    let (old, new) = (cluster(&["--disks", "1"]), cluster(&["--disks", "1"]));
+    let variables = [
+        ("CAIRN", cairn().get_program().into()),
+        ("CAIRN_OLD_CLUSTER", old.manifest_path().into()),
+    ];
+    run_with(tests, &new, &variables);
+}
+
+#[test]
+fn an_import_carries_whole_histories_and_catches_up() {
+    import("moving_in.Copying");
+}
+
+#[test]
+fn an_import_survives_kills_and_stores_that_fail() {
+    import("moving_in.Failing");
+}
+
+#[test]
+fn an_import_of_a_bucket_in_use_is_killed_and_resumed_and_compares_equal() {
+    import("moving_in.Live");
 }
 
 #[test]

@@ -1,25 +1,21 @@
-"""The commands of docs/versioning.md, which bring back a folder that was deleted by mistake."""
+"""`cairn restore`, and the commands of docs/versioning.md that bring back a folder that was deleted by mistake."""
 
 import os
 import shlex
-import sys
 import time
 from datetime import UTC, datetime
-from pathlib import Path
 
-from other_clients import ProgramTest
-from support import ENDPOINTS
-
-REPOSITORY = Path(__file__).parents[4]
+from moving_in import DIFFERS, KEYS, REPOSITORY, TransferTest, whole
+from support import ENDPOINTS, MIB
 
 
-class Undo(ProgramTest):
+class Undo(TransferTest):
     def documented(self, word, when="", *more, **options):
         """Runs the page's command that has this word."""
         lines = (REPOSITORY / "docs/versioning.md").read_text().splitlines()
         [line] = [line for line in lines if line.startswith("    ") and word in line]
-        places = {"aws": os.environ["CAIRN_AWS_CLI"], "python3": sys.executable, "2027-01-08T09:30:00Z": when}
-        places["tools/restore_folder.py"] = REPOSITORY / "tools/restore_folder.py"
+        places = {"aws": os.environ["CAIRN_AWS_CLI"], "cairn": os.environ["CAIRN"], "2027-01-08T09:30:00Z": when}
+        places["cluster.json"] = os.environ["CAIRN_CLUSTER"]
         command = [places.get(it, it) for it in shlex.split(line.replace("photos", self.bucket), comments=True)]
         return self.call(*command, *more, AWS_ENDPOINT_URL=ENDPOINTS[0], **options)
 
@@ -28,7 +24,7 @@ class Undo(ProgramTest):
 
     def test_a_folder_comes_back_as_it_was(self):
         self.put("2024/from before", b"null version")
-        self.assertIn("not enabled", self.documented("restore_folder", "2020-01-01T00:00:00Z", status=1))
+        self.assertIn("not enabled", self.documented("cairn restore", "2020-01-01T00:00:00Z", status=1))
         self.documented("put-bucket-versioning")
         for key in "2024/a b+é%2F", "2024/deep/er", "2024/overwritten", "2024/unwanted", "2024/put again", "2025/other":
             self.put(key, b"draft")
@@ -44,9 +40,9 @@ class Undo(ProgramTest):
         spoiled = self.put("2024/overwritten", b"spoiled")["VersionId"]
         self.put("2024/later", b"was not there")
         self.documented("s3 rm")
-        self.assertIn("605 to restore", self.documented("restore_folder", when, "--dry-run"))
+        self.assertIn("1 to copy, 604 to undelete", self.documented("cairn restore", when, "--dry-run", status=DIFFERS))
         self.assertEqual(self.keys(), ["2025/other"])
-        self.assertIn("605 restored", self.documented("restore_folder", when))
+        self.assertIn("1 copied, 604 undeleted", self.documented("cairn restore", when))
         self.assertEqual(self.contents(), before)
         self.assertEqual(self.s3.head_object(**self.at("2024/overwritten"))["Metadata"], {"by": "ann"})
         self.assertEqual(self.read("2024/overwritten", VersionId=spoiled), b"spoiled")
@@ -66,7 +62,37 @@ class Undo(ProgramTest):
         self.put("2024/in parts", b"spoilt")
         self.put("2024/other metadata", b"wanted", Tagging="kind=photo")
         self.put("2024/other tags", b"wanted", Metadata={"by": "ann"})
-        self.assertIn("4 restored", self.documented("restore_folder", when))
-        self.documented("restore_folder", when)
+        self.assertIn("4 copied", self.documented("cairn restore", when))
+        self.documented("cairn restore", when)
         self.assertEqual(len(self.s3.list_object_versions(Bucket=self.bucket)["Versions"]), 12)
         self.assertEqual(self.contents(), before)
+
+    def test_it_spares_a_racing_write_and_deletes_only_if_asked(self):
+        def restore(when, *more, **options):
+            return self.call(os.environ["CAIRN"], "restore", self.bucket, "--from", self.source, "--as-of", when, *more, **KEYS | options)
+
+        def everything():
+            return {key: whole(self.s3, **self.at(key))[:-1] for key in self.keys()}
+
+        def race(request):
+            if request.commits("raced") and self.read("raced") == b"spoiled":
+                self.put("raced", b"newest")
+            return request.forward()
+
+        self.use_relays()
+        self.use_versions()
+        self.put("raced", ServerSideEncryption="AES256")
+        self.put_in_parts("parts", [5 * MIB, 1], Tagging="a=1")
+        time.sleep(1.1)
+        before, when = everything(), datetime.now(UTC).isoformat()
+        time.sleep(1.1)
+        for key in "raced", "parts", "later":
+            self.put(key, b"spoiled")
+        self.at_source = race
+        self.assertIn("1 copied, 1 changed, 1 extra", restore(when, status=DIFFERS))
+        self.assertEqual((self.read("raced"), self.read("later")), (b"newest", b"spoiled"))
+        self.assertIn("1 copied, 1 deleted, 1 unchanged", restore(when, "--delete"))
+        self.assertEqual(everything(), before)
+        self.assertIn("with its zone", restore("2027-01-08T09:30:00", status=2))
+        self.s3.put_bucket_versioning(Bucket=self.bucket, VersioningConfiguration={"Status": "Suspended"})
+        self.assertIn("enable it first", restore(when, status=1))

@@ -1,0 +1,234 @@
+//! One pass over the source, with a bounded number of keys in hand.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use hyper::Method;
+use indicatif::ProgressBar;
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::task::JoinSet;
+
+use crate::bucket::{Bucket, Request, Settings};
+use crate::copy::{Extra, Options, Transfer};
+use crate::error::{Result, retry};
+use crate::ledger::Ledger;
+use crate::listing::{Listed, Listing};
+use crate::replay::Replay;
+use crate::report::{Notes, Report};
+
+const PAGE_KEYS: usize = 1000;
+const SHOW_EVERY: Duration = Duration::from_millis(200);
+
+/// What a command line asks for.
+pub struct Plan {
+    pub source: Bucket,
+    pub destination: Bucket,
+    pub prefix: String,
+    pub task: Task,
+    pub options: Options,
+}
+
+pub enum Task {
+    Import { state: PathBuf, is_quick: bool, without: Vec<Extra> },
+    Restore { as_of_s: i64 },
+}
+
+/// A key, and its versions on both sides. A restore has only one side.
+struct Job {
+    key: String,
+    wanted: Vec<Listed>,
+    found: Vec<Listed>,
+}
+
+struct Pass {
+    transfer: Transfer,
+    prefix: String,
+    task: Task,
+    report: Mutex<Report>,
+}
+
+impl Plan {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let threads = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .enable_all()
+            .build()?;
+        runtime.block_on(async {
+            let pass = Arc::new(self.prepare().await?);
+            let (jobs, queue) = mpsc::channel(PAGE_KEYS);
+            let outcome = tokio::select! {
+                outcome = async { tokio::try_join!(pass.list(jobs), pass.work(queue)) } => outcome,
+                never = pass.show_progress() => match never {},
+            };
+            let status = pass.report.lock().finish();
+            let mapped = pass.write_map();
+            outcome.context("stopped early; run the same command again once this is mended")?;
+            mapped?;
+            Ok(status)
+        })
+    }
+
+    async fn prepare(self) -> anyhow::Result<Pass> {
+        let Self { mut source, mut destination, prefix, task, options } = self;
+        // A mistyped endpoint should not take minutes to show.
+        let patience = options.retry_for.min(Duration::from_secs(10));
+        for bucket in [&mut source, &mut destination] {
+            retry(patience, || reach(bucket, &prefix)).await.with_context(|| {
+                let (name, side) = (&bucket.name, bucket.side);
+                format!("cannot list {name:?} at {side}; check its endpoint, key and region, and that the bucket exists")
+            })?;
+            bucket.settings =
+                retry(patience, || Settings::read(bucket)).await.with_context(|| {
+                    format!("cannot read the versioning and Object Lock of {:?}", bucket.name)
+                })?;
+        }
+        let (ledger, is_quick, without) = match &task {
+            Task::Restore { .. } => {
+                // In a suspended bucket a copy would replace the null version.
+                ensure!(
+                    source.settings.versioning == "Enabled",
+                    "versioning is not enabled in {}; if it is suspended, enable it first",
+                    source.name
+                );
+                (None, false, Vec::new())
+            }
+            Task::Import { state, is_quick, without } => {
+                Settings::check_import(&source.settings, &destination.settings, &destination.name)?;
+                // Amazon changes a bucket's date along with its policy, so the source is known by its endpoint.
+                let from = at_its_host(&source);
+                let to = retry(patience, || identify(&destination)).await?;
+                let ledger = Ledger::open(state, &format!("from {from} to {to}"))?;
+                (Some(ledger), *is_quick, without.clone())
+            }
+        };
+        let (progress, parts) =
+            (ProgressBar::new_spinner(), Semaphore::new(options.parts_at_once()));
+        let report = Report::new(progress.clone(), options.dry_run).into();
+        let transfer =
+            Transfer { source, destination, ledger, is_quick, without, options, parts, progress };
+        Ok(Pass { transfer, prefix, task, report })
+    }
+}
+
+impl Pass {
+    /// Walks both listings side by side, so that no request is needed to learn what the destination has.
+    async fn list(&self, jobs: mpsc::Sender<Job>) -> Result<()> {
+        let Transfer { source, destination, ledger, options, .. } = &self.transfer;
+        let listing = |bucket| Listing::new(bucket, &self.prefix, options.retry_for);
+        let (mut originals, mut copies) =
+            (listing(source), ledger.as_ref().map(|_| listing(destination)));
+        loop {
+            let next_copy = async {
+                let Some(copies) = &mut copies else { return Ok(None) };
+                copies.peek().await
+            };
+            let (original, copy) = tokio::try_join!(originals.peek(), next_copy)?;
+            let Some(key) = original.into_iter().chain(copy).min().cloned() else { return Ok(()) };
+            let wanted = originals.take(&key).await?;
+            let found = match &mut copies {
+                Some(copies) => copies.take(&key).await?,
+                None => Vec::new(),
+            };
+            drop(jobs.send(Job { key, wanted, found }).await);
+        }
+    }
+
+    async fn work(self: &Arc<Self>, mut queue: mpsc::Receiver<Job>) -> Result<()> {
+        let mut running = JoinSet::new();
+        loop {
+            tokio::select! {
+                Some(job) = queue.recv(), if running.len() < self.transfer.options.jobs.into() => {
+                    running.spawn(self.clone().carry_out(job));
+                }
+                Some(ended) = running.join_next() => ended.expect("no job panics")?,
+                else => return Ok(()),
+            }
+        }
+    }
+
+    /// Fails only if the run should end.
+    async fn carry_out(self: Arc<Self>, job: Job) -> Result<()> {
+        let transfer = &self.transfer;
+        let (notes, is_first) = (Notes::default(), AtomicBool::new(true));
+        let attempt = || self.attempt(&job, &notes, is_first.swap(false, Relaxed));
+        let outcome = retry(transfer.options.retry_for, attempt).await;
+        self.report.lock().note(&job.key, notes, &outcome);
+        match outcome {
+            Err(error) if error.is_fatal() => Err(error),
+            // One object may be damaged, or a whole store gone.
+            Err(error) if error.is_transient() => {
+                for bucket in [&transfer.source, &transfer.destination] {
+                    retry(transfer.options.retry_for / 10, || reach(bucket, &self.prefix)).await?;
+                }
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn attempt(&self, job: &Job, notes: &Notes, is_first: bool) -> Result<()> {
+        let (transfer, Job { key, wanted, found }) = (&self.transfer, job);
+        if let Task::Restore { as_of_s } = self.task {
+            let outcome = transfer.restore(key, wanted, as_of_s).await?;
+            outcome.into_iter().for_each(|outcome| notes.add("", outcome));
+            return Ok(());
+        }
+        let ledger = transfer.ledger.as_ref().expect("an import has a ledger");
+        let replay = Replay { transfer, ledger, key, notes };
+        if is_first {
+            return replay.run(wanted, found).await;
+        }
+        // A write that got no answer may have happened.
+        notes.stopped_at("");
+        let found = Listing::new(&transfer.destination, key, Duration::ZERO).take(key).await?;
+        replay.run(wanted, &found).await
+    }
+
+    fn write_map(&self) -> anyhow::Result<()> {
+        let Transfer { ledger, options, .. } = &self.transfer;
+        let (Task::Import { state, .. }, Some(ledger), false) =
+            (&self.task, ledger, options.dry_run)
+        else {
+            return Ok(());
+        };
+        let mut path = state.clone().into_os_string();
+        path.push(".jsonl");
+        ledger.write_map(path.as_ref()).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    async fn show_progress(&self) -> std::convert::Infallible {
+        loop {
+            tokio::time::sleep(SHOW_EVERY).await;
+            self.report.lock().show_progress();
+        }
+    }
+}
+
+async fn reach(bucket: &Bucket, prefix: &str) -> Result<()> {
+    let list = Request::new(Method::GET, "").query("list-type", "2").query("encoding-type", "url");
+    bucket.document(list.query("max-keys", "1").query("prefix", prefix)).await.map(drop)
+}
+
+/// Tells a bucket from others of its name: by its date if the key may see that, as endpoints change.
+async fn identify(bucket: &Bucket) -> Result<String> {
+    let name = &bucket.name;
+    let all = match bucket.document(Request::default()).await {
+        Err(error) if error.is_transient() => return Err(error),
+        all => all.unwrap_or_default(),
+    };
+    let mut buckets = all.all("Buckets").flat_map(|it| it.all("Bucket"));
+    Ok(match buckets.find(|it| it.text("Name") == name) {
+        Some(found) => format!("{name} (created {})", found.text("CreationDate").escape_debug()),
+        None => at_its_host(bucket),
+    })
+}
+
+fn at_its_host(bucket: &Bucket) -> String {
+    format!("{} (at {})", bucket.name, bucket.hosts().next().unwrap_or_default())
+}
