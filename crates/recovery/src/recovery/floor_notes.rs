@@ -10,11 +10,12 @@
 //!
 //! An earlier release kept no such notes, but only the last rise of any floor. If a rebuild has cost
 //! the map that rise, the disk *presumes* it to be the floor of each partition that it may have been in.
+//! Below level 3 not every member can note that, so such a disk waits until the level is raised.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{Disk, DiskId, Epoch, Level, Map, PartitionId, Synced};
+use cairn_map::{Disk, DiskId, Epoch, Map, PartitionId, Synced};
 use cairn_store::{Error, Handle, Key, Version};
 use futures::future::try_join_all;
 use parking_lot::RwLock;
@@ -151,17 +152,14 @@ impl FloorNotes {
         let Floors { partition_count: count, floors, presumed } = floors;
         let (presumed, settled): (Vec<_>, _) =
             floors.into_iter().partition(|(id, _)| presumed.contains(id));
-        let can_note_both = self.node.peek_map().active_level() >= Level::THIRD;
         self.write(count, |table| {
             let mut notes = table.risen(count, presumed, Standing::Presumed);
             // That the disk has left is known, and must not give way to a guess.
-            notes.retain_mut(|(piece, note)| match (table.left_at(*piece), *note) {
-                (Some(stamp), Standing::Presumed(floor)) => {
+            for (piece, note) in &mut notes {
+                if let (Some(stamp), Standing::Presumed(floor)) = (table.left_at(*piece), *note) {
                     *note = Standing::LeftAndPresumed { stamp, floor };
-                    can_note_both
                 }
-                _ => true,
-            });
+            }
             notes.extend(table.risen(count, settled, Standing::Settled));
             notes
         })
@@ -214,9 +212,9 @@ impl FloorNotes {
         Ok(Some(floors.within(map, is_open)))
     }
 
-    /// Notes those. Where the disk has left, they take the place of that note until they are passed on.
-    pub async fn note_late_presumptions(&self, map: &Map, disk: &Disk) -> Result<(), Error> {
-        let Some(floors) = self.presume_late(map, disk.id).await? else { return Ok(()) };
+    /// Notes those `floors`. Where the disk has left, they take the place of that note until they are
+    /// passed on.
+    pub async fn note_late_presumptions(&self, floors: Floors, disk: &Disk) -> Result<(), Error> {
         let count = floors.partition_count;
         let left = floors.floors.clone().into_iter().filter(|it| !disk.partitions.contains(it.0));
         self.write(count, |table| table.risen(count, left, Standing::Presumed)).await?;

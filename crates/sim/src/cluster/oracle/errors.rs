@@ -172,7 +172,7 @@ fn is_doubted_for_a_floor(world: &World, partition: PartitionId) -> bool {
 /// Whether two histories can have written to one partition. The vows forbid that, unless a node has
 /// forgotten its own, or an operator has given up the disks that had made them.
 ///
-/// After a rebuild, `drive` may be unable to show that they have not, if it has lost part of its index.
+/// `drive` may be unable to show that they have not, if it has lost part of its index.
 /// So may one that has missed the rebuild before, which is a known issue.
 pub fn may_have_diverged(world: &World, drive: &Drive) -> bool {
     let is_restored =
@@ -185,9 +185,7 @@ pub fn may_have_diverged(world: &World, drive: &Drive) -> bool {
         let mut since_spoilt = past.iter().skip_while(|it| !it.is_spoilt());
         since_spoilt.any(|it| it.outline().has_lost_a_leaf())
     };
-    let is_excused = is_excused
-        || (world.map().rebuilt_at() > Epoch(0) && has_lost_a_leaf())
-        || has_missed_a_rebuild(world, drive);
+    let is_excused = is_excused || has_lost_a_leaf() || has_missed_a_rebuild(world, drive);
     is_excused.then(|| Excuse::Diverged.invoke()).is_some()
 }
 

@@ -640,6 +640,15 @@ async fn pass_a_presumed_floor_to_members_that_have_left(stage: Stage) -> Played
     erase_floor_notes(&stage, &[D, E, F]).await;
     rebuild_from(&stage, &folders).await?;
     sleep(ms(8000)).await;
+    if stage.map().level() < Level::THIRD {
+        let names_the_remedy = |node| {
+            let disks = stage.machine(node).host().expect("it runs").disks();
+            disks.iter().any(|(_, state)| state.to_string().contains("raise-level"))
+        };
+        assert!([D, E, F].into_iter().all(names_the_remedy), "a disk has presumed its floor");
+        crate::operation::upgrades::raise(&stage).await?;
+        sleep(ms(8000)).await;
+    }
     stage.bring_back(D, image);
     sleep(ms(8000)).await;
     accept(&stage).await?;
@@ -656,8 +665,7 @@ fn members_that_have_all_left_keep_a_presumed_floor() {
 }
 
 #[test]
-#[should_panic(expected = "all say: the deleted value is back")]
-fn known_issue_members_that_have_all_left_keep_no_presumed_floor_below_level_3() {
+fn below_level_3_a_disk_that_would_presume_a_floor_waits_until_the_level_is_raised() {
     let at_level_2 = |layout: &mut Layout| layout.first_level = Level::BUCKET_TAGS;
     holds_with(at_level_2, pass_a_presumed_floor_to_members_that_have_left);
 }

@@ -17,6 +17,7 @@ use crate::dates::clocks::set_clock;
 use crate::hand_over::old_copies::delete_without_trace;
 use crate::losses::remains::rot_a_leaf_at_a;
 use crate::operation::old_notes::old_vow;
+use crate::protocol::answered_writes::fail_a_put;
 use crate::recovery::registry_runs::{
     Backup, FOUNDERS, cut_all_power, expect_service, replace_unaware_members, serves, start,
     troubles, value,
@@ -729,11 +730,15 @@ pub async fn put_notes_back(stage: &Stage, node: NodeId, landmark: Landmark) {
     put_back.await.expect("it runs").expect("its disk is well");
 }
 
-/// Every disk has a put from after its last note.
-async fn crash_under_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
+/// Every disk has a put from after its last note, but for those that `miss` it.
+async fn crash_under_an_earlier_release(
+    stage: &Stage,
+    miss: &[NodeId],
+) -> Result<Value, Violation> {
     let landmark = stage.registry.backup().head().expect("it has a log").into();
     pass_epochs(stage, 50);
     stage.raise_the_floor().await?;
+    let _away = Vec::from_iter(miss.iter().map(|&node| stage.isolate(node)));
     stage.put().await?;
     let (last, quiet) = (value(stage).await, [A, B, C].map(|node| stage.isolate(node)));
     sleep(ms(1000)).await;
@@ -746,8 +751,11 @@ async fn crash_under_an_earlier_release(stage: &Stage) -> Result<Value, Violatio
 }
 
 /// The registry is then lost during the upgrade.
-async fn rebuild_from_disks_of_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
-    let last = crash_under_an_earlier_release(stage).await?;
+async fn rebuild_from_disks_of_an_earlier_release(
+    stage: &Stage,
+    miss: &[NodeId],
+) -> Result<Value, Violation> {
+    let last = crash_under_an_earlier_release(stage, miss).await?;
     stage.registry.restore(State::default());
     start(stage, [A, B, C]);
     stage.order(REBUILD).await?;
@@ -756,24 +764,23 @@ async fn rebuild_from_disks_of_an_earlier_release(stage: &Stage) -> Result<Value
 
 /// The images of a backup that such a release took are just like those disks.
 #[test]
-#[should_panic(expected = "all say: disks of one history have diverged")]
-fn known_issue_a_backup_of_an_earlier_release_diverges() {
+fn a_backup_of_an_earlier_release_is_admitted_if_no_write_is_contested() {
     holds_uncached(async |stage| {
-        rebuild_from_disks_of_an_earlier_release(&stage).await?;
+        let last = rebuild_from_disks_of_an_earlier_release(&stage, &[]).await?;
         let is_judged = |node| serves(&stage, node) || diverged(&stage).contains(&node);
         until("each disk is judged", || [A, B, C].into_iter().all(is_judged)).await?;
-        match diverged(&stage).is_empty() {
-            true => Ok(()),
-            false => Err(Violation("disks of one history have diverged".into())),
-        }
+        assert_eq!(diverged(&stage), []);
+        assert!(stage.client(READER).get(KEY).await.is_err(), "an operator must accept them");
+        stage.order(Operation::AcceptSurvivors).await?;
+        expect_service(&stage, last).await
     });
 }
 
 #[test]
 fn diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored() {
     holds_uncached(async |stage| {
-        let last = rebuild_from_disks_of_an_earlier_release(&stage).await?;
-        until("all have diverged", || diverged(&stage) == [A, B, C]).await?;
+        let last = rebuild_from_disks_of_an_earlier_release(&stage, &[C]).await?;
+        until("both have diverged", || diverged(&stage) == [A, B]).await?;
         assert!(stage.client(READER).get(KEY).await.is_err());
 
         stage.order(Operation::SetNeverRestored(true)).await?;
@@ -842,18 +849,41 @@ fn a_disk_with_no_timeline_undoes_no_put_if_it_opens_while_its_peers_are_away() 
 }
 
 #[test]
-#[should_panic(expected = "all say: the cluster went back on a later put")]
-fn known_issue_a_disk_with_no_timeline_undoes_a_put_if_its_own_came_from_a_clock_that_was_ahead() {
+fn a_disk_with_no_timeline_undoes_no_put_if_its_own_came_from_a_clock_that_was_ahead() {
     holds_uncached(async |stage| {
         let later = put_again_while_a_has_no_timeline(&stage, 600_000).await?;
         stage.machine(A).start();
-        expect_to_stay(&stage, later).await
+        expect_to_stay(&stage, later).await?;
+        expect_divergence(&stage, &[A]).await
+    });
+}
+
+/// Nothing is restored, but the disks are as if A had outlived a restore of the others.
+#[test]
+fn a_disk_with_no_timeline_and_a_failed_put_opens_on_the_word_that_nothing_was_restored() {
+    holds_uncached(async |stage| {
+        let landmark = stage.registry.backup().head().expect("it has a log").into();
+        pass_epochs(&stage, 50);
+        stage.raise_the_floor().await?;
+        let _lost = fail_a_put(&stage, [B, C]).await;
+        let quiet = stage.isolate(A);
+        put_notes_back(&stage, A, landmark).await;
+        forget_timeline(&stage, A).await;
+        drop(quiet);
+        stage.machine(A).start();
+        until("A has diverged", || diverged(&stage) == [A]).await?;
+
+        stage.order(Operation::SetNeverRestored(true)).await?;
+        stage.restart(A);
+        until("A serves", || serves(&stage, A)).await?;
+        stage.order(Operation::AcceptSurvivors).await?;
+        stage.until_whole().await
     });
 }
 
 /// Nothing is restored.
 async fn start_one_disk_of_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
-    let last = crash_under_an_earlier_release(stage).await?;
+    let last = crash_under_an_earlier_release(stage, &[]).await?;
     stage.machine(A).start();
     until("A waits", || trace::counted("peers-awaited") > 0).await?;
     Ok(last)

@@ -4,23 +4,22 @@
 //! over, and is formatted only by an operator's command, once it has been declared lost.
 //!
 //! A disk has no timeline if an earlier release wrote it, or if part of its index is lost. It then takes
-//! that of a history which came through its last epoch. If the map knows of none, the disk has diverged.
-//! One of an earlier release can then be admitted on [an operator's word](Map::presumed_timeline).
-//!
-//! With no rebuild, only its writes can show that such a disk is of a history that the registry has lost.
+//! that of a history which came through its last epoch. If the map knows of none, it is
+//! [compared](super::unproven) with its peers, and has diverged if the order of any writes would have to
+//! be presumed. An operator's word that nothing was restored stands in for that comparison.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use cairn_map::{
-    Branch, Change, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet,
-    REPLICAS, Refusal, Rule, Timeline,
+    Branch, Change, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
+    Rule, Timeline,
 };
-use cairn_store::{Error, Handle, Key, Stat};
-use futures::future::join_all;
+use cairn_store::{Error, Handle, Key};
 
 use super::open::{DiskOpener, OpenFailure, unratified};
+use super::unproven::Peers;
 use crate::floors::whole_of;
-use crate::key::{self, Kind};
+use crate::key;
 use crate::recovery::{DiskVow, FloorNotes};
 use crate::upkeep::Host;
 use crate::upkeep::anti_entropy::PAGE_ENTRIES;
@@ -49,7 +48,7 @@ enum Cause {
     MissedRollCall,
     EarlierRelease,
     LostTimeline,
-    OutranksLaterWrite,
+    UnprovenWrite,
 }
 
 /// `None` if what was to be read may have been in a lost leaf of the index.
@@ -100,11 +99,11 @@ impl DiskOpener<'_> {
         }
         let own = unless_lost(DiskVow::timeline(store).await)?;
         let is_an_earlier_releases = matches!(own, Some(None));
-        let timeline =
-            own.flatten().or_else(|| host.node.map().timeline_ending_at(last)).or_else(|| {
-                host.node.map().presumed_timeline(label, last).filter(|_| is_an_earlier_releases)
-            });
+        let mut timeline = own.flatten().or_else(|| host.node.map().timeline_ending_at(last));
         let disk = (label, last.epoch);
+        if timeline.is_none() && is_an_earlier_releases {
+            timeline = Box::pin(self.stand_in_timeline(label, store, (stamped, last), map)).await?;
+        }
         // An operator has chosen the other side, so it does not matter who comes first this time.
         let is_given_up = map.has_diverged(disk) && self.member(label, map).is_none();
         let mut cause = match timeline {
@@ -139,6 +138,33 @@ impl DiskOpener<'_> {
         Ok(Some(Divergence { advice, may_be_replaced: is_given_up, verdict }))
     }
 
+    /// For a disk of an earlier release whose last writes no digest covers: the timeline of the only history
+    /// that the map knows of, if the disk may take that. It has cast its doubt by then.
+    async fn stand_in_timeline(
+        &self,
+        label: DiskId,
+        store: &Handle,
+        (stamped, last): (Option<Landmark>, Landmark),
+        map: &Map,
+    ) -> Result<Option<Timeline>, OpenFailure> {
+        let (host, disk) = (self.host, (label, last.epoch));
+        let timeline = || host.node.map().presumed_timeline(last);
+        if host.node.map().is_never_restored() && host.node.map().has_diverged(disk) {
+            return Ok(timeline());
+        }
+        let shown = stamped.filter(|&it| host.node.map().timeline_ending_at(it).is_some());
+        let Some(shown) =
+            shown.filter(|_| self.member(label, map).is_some() && timeline().is_some())
+        else {
+            return Ok(None);
+        };
+        let _waiting = host.begin_waiting(label, store);
+        self.cast_doubt(disk, last_written(host, store, None, map).await?, map).await?;
+        let is_contested =
+            self.is_contested(label, store, shown.epoch, Peers::Unproven, map).await?;
+        Ok(timeline().filter(|_| !is_contested))
+    }
+
     /// A disk's history has no digest if it ends in writes that no note covers. The registry may then have
     /// gone back with its memory to some epoch `since` the last note, and used theirs again.
     async fn admit_unnoted_writes(
@@ -151,49 +177,27 @@ impl DiskOpener<'_> {
         let (disk, host) = ((label, last.epoch), self.host);
         let is_of_this_history = last != Landmark::from_bits(last.epoch, 0)
             || map.disk(label).is_some_and(|it| it.stopped.is_some());
-        let was_told = map.has_diverged(disk);
-        if is_of_this_history
-            || !(was_told
-                || Box::pin(self.outranks_a_later_write(label, store, since, map)).await?)
-        {
+        if is_of_this_history || map.is_never_restored() {
             return Ok(None);
         }
+        let was_told = map.has_diverged(disk);
+        if !was_told {
+            let _waiting = self.member(label, map).map(|it| host.begin_waiting(it, store));
+            if !Box::pin(self.is_contested(label, store, since, Peers::Proven, map)).await? {
+                return Ok(None);
+            }
+        }
         self.cast_doubt(disk, last_written(host, store, None, map).await?, map).await?;
-        tracing::warn!(path = "disk-diverged", "{label} has served in another history");
+        tracing::warn!(path = "write-unproven", "{label} may have served in another history");
         Ok(Some(Divergence {
-            advice: self.advice(label, Cause::OutranksLaterWrite, map),
+            advice: self.advice(label, Cause::UnprovenWrite, map),
             may_be_replaced: was_told && self.member(label, map).is_none(),
             verdict: Verdict { rebuilt_at: map.rebuilt_at(), is_late: false },
         }))
     }
 
-    /// [Compares](compare_with_members) the disk's writes until enough members have answered.
-    async fn outranks_a_later_write(
-        &self,
-        label: DiskId,
-        store: &Handle,
-        since: Epoch,
-        map: &Map,
-    ) -> Result<bool, OpenFailure> {
-        let _waiting = self.member(label, map).map(|it| self.host.begin_waiting(it, store));
-        loop {
-            let now = self.host.node.map();
-            if now.rebuilt_at() != map.rebuilt_at() {
-                return Err(OpenFailure::Passing("it must be read again".into()));
-            }
-            match compare_with_members(self.host, label, store, since, &now).await? {
-                Comparison::Outranks => return Ok(true),
-                Comparison::Fits => return Ok(false),
-                Comparison::Awaits(peers) => {
-                    let unknown = "whether its last writes would undo later ones";
-                    self.await_peers(&peers, &now, unknown).await?;
-                }
-            }
-        }
-    }
-
     /// The disk, if `map` counts on the one that is here.
-    fn member(&self, label: DiskId, map: &Map) -> Option<DiskId> {
+    pub(super) fn member(&self, label: DiskId, map: &Map) -> Option<DiskId> {
         let is_here = self.host.slots.read(|slots| !slots[&self.spec.path].is_second_copy);
         let entry = map.disk(label).filter(|it| !it.is_lost() && it.node == self.host.id());
         entry.filter(|_| is_here).map(|it| it.id)
@@ -232,6 +236,10 @@ impl DiskOpener<'_> {
                 "the registry was rebuilt, and it cannot show that its writes belong to the same \
                  history, as its index is damaged or it has not opened since the upgrade"
             }
+            Cause::UnprovenWrite => {
+                "it alone has a write that would replace one of its peers', and cannot show that \
+                 this came later, as its index is damaged or it has not opened since the upgrade"
+            }
             _ => {
                 "after a restore, it and other disks took writes apart from each other, and nothing \
                  says which came later"
@@ -255,12 +263,12 @@ impl DiskOpener<'_> {
                         ". To keep its side instead, stop the nodes of the other side, run `cairn \
                          admin rebuild-registry --without THEIR,NAMES`, and restart this node"
                     }
-                    Cause::EarlierRelease => {
+                    Cause::EarlierRelease | Cause::UnprovenWrite => {
                         ". If nothing was restored, or every disk is from one backup, keep its data in place \
                          instead: run `cairn admin never-restored true`, restart each node with such a \
                          disk, and then run `cairn admin accept-survivors` and `never-restored false`"
                     }
-                    Cause::LostTimeline | Cause::OutranksLaterWrite => "",
+                    Cause::LostTimeline => "",
                 };
                 format!(
                     "{what}. Then run `cairn admin declare-lost {node} {number}`, {end}{instead}"
@@ -280,75 +288,6 @@ impl Host {
                 .map(|it| it.1)
         })
     }
-}
-
-/// What the members say to the writes of a disk that no note covers.
-enum Comparison {
-    /// It alone has a write which beats a member's by its epoch, and loses by its counter. In one history,
-    /// a write's counter is above that of every acknowledged write before it.
-    Outranks,
-    Fits,
-    /// A later write may be only on these, which have not answered, and on lost disks.
-    Awaits(BTreeSet<DiskId>),
-}
-
-/// Looks up at the members what the disk with that `label` has written after `since`.
-async fn compare_with_members(
-    host: &Host,
-    label: DiskId,
-    store: &Handle,
-    since: Epoch,
-    map: &Map,
-) -> Result<Comparison, Error> {
-    let (mut next, mut silent) = (Some(Key::new()), BTreeSet::new());
-    while let Some(start) = next {
-        let page = store.scan_readable(start, None, PAGE_ENTRIES).await?;
-        let (mut by_member, mut peers_of) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-        for (key, Stat { version, .. }) in &page.entries {
-            // A conditional write over nothing has reserved no counter.
-            if let Some(id) = key::partition(map, key)
-                && let Some(partition) = map.partition(id)
-                && Kind::Object.is_kind_of(key)
-                && version.epoch > since.0
-                && version.counter > 0
-            {
-                let peers = Vec::from_iter(partition.seats.into_iter().filter(|&it| it != label));
-                for &peer in peers.iter().filter(|&&it| map.shows(id, it)) {
-                    by_member.entry(peer).or_default().push((key, *version));
-                }
-                peers_of.insert(id, peers);
-            }
-        }
-        by_member.retain(|it, _| !silent.contains(it));
-        let ask = |(&disk, entries): (&DiskId, &Vec<(&Key, _)>)| {
-            host.look_up_at(map, disk, entries.iter().map(|it| it.0.clone()).collect())
-        };
-        let answers = join_all(by_member.iter().map(ask).collect::<Vec<_>>()).await;
-        let (mut outranking, mut shared) = (BTreeSet::new(), BTreeSet::new());
-        for ((disk, entries), stats) in by_member.into_iter().zip(answers) {
-            silent.extend(stats.is_none().then_some(disk));
-            for ((key, ours), theirs) in entries.into_iter().zip(stats.unwrap_or_default()) {
-                match theirs.map(|it| it.version) {
-                    Some(theirs) if theirs >= ours => _ = shared.insert(key),
-                    Some(theirs) if theirs.counter > ours.counter => _ = outranking.insert(key),
-                    _ => {}
-                }
-            }
-        }
-        if !outranking.is_subset(&shared) {
-            return Ok(Comparison::Outranks);
-        }
-        for (id, peers) in peers_of {
-            let (shown, hidden): (Vec<_>, Vec<_>) =
-                peers.into_iter().partition(|&it| map.shows(id, it));
-            let awaited = BTreeSet::from_iter(shown.into_iter().filter(|it| silent.contains(it)));
-            if !awaited.is_empty() && awaited.len() + hidden.len() > REPLICAS / 2 {
-                return Ok(Comparison::Awaits(awaited));
-            }
-        }
-        next = page.next;
-    }
-    Ok(Comparison::Fits)
 }
 
 /// For each partition that `store` has anything of, the last epoch of its own `timeline` in which that

@@ -14,6 +14,7 @@ use super::open::{DiskOpener, OpenFailure};
 use crate::key;
 use crate::recovery::{Catalog, FloorNotes, Stamp, known_nodes};
 use crate::upkeep::anti_entropy::{HandOver, PAGE_ENTRIES, Unreadable, name_of_object};
+use crate::upkeep::recovery::witness::require_level_to_presume;
 
 impl DiskOpener<'_> {
     /// Gives the members whatever they lack of the keys in `store`, which is that of the lost `disk`.
@@ -81,6 +82,7 @@ impl DiskOpener<'_> {
                     None => notes.forgotten(&map).await?,
                 },
             };
+            require_level_to_presume(&map, &floors).map_err(OpenFailure::Passing)?;
             hand_over.unfinished = match host.pass_on_floors(disk, store, &map, &floors).await {
                 Err(cairn_store::Error::Unknown) => BTreeSet::new(),
                 failed => failed?,

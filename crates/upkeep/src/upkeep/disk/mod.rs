@@ -16,7 +16,8 @@ pub mod open;
 mod overlay;
 pub mod scrub;
 mod serving;
-pub mod waiting;
+pub mod unproven;
+mod waiting;
 mod watchdog;
 
 use std::collections::BTreeMap;

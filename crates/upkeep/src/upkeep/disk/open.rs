@@ -23,6 +23,7 @@ use super::{DiskSpec, Format, Leave, label};
 use crate::follower::ProposeError;
 use crate::recovery::{FloorNotes, Stamp};
 use crate::upkeep::Host;
+use crate::upkeep::recovery::witness::require_level_to_presume;
 
 /// Ids start from one, so this is a member of nothing.
 const NO_DISK: DiskId = DiskId(0);
@@ -336,12 +337,15 @@ impl<'a> DiskOpener<'a> {
         // An earlier release dropped tombstones with no note. A disk that is outstamped may be old.
         let (map, notes) = (node.map(), FloorNotes::new(node.clone(), store.clone()));
         if stamp.is_an_earlier_releases() {
-            notes.raise(notes.presume(&map, disk).await?).await?;
+            let floors = notes.presume(&map, disk).await?;
+            require_level_to_presume(&map, &floors).map_err(OpenFailure::Passing)?;
+            notes.raise(floors).await?;
             if let Some(entry) = map.disk(disk).filter(|it| it.stamp <= stamp.count()) {
                 notes.settle(&map, entry).await?;
             }
-        } else {
-            notes.note_late_presumptions(&map, &before).await?;
+        } else if let Some(floors) = notes.presume_late(&map, disk).await? {
+            require_level_to_presume(&map, &floors).map_err(OpenFailure::Passing)?;
+            notes.note_late_presumptions(floors, &before).await?;
         }
         crate::notes::convert(&store).await?;
         let count = stamp.raise(&store, node).await?;

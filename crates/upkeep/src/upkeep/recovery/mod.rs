@@ -14,7 +14,7 @@ mod roll_call;
 mod twin;
 mod unread_drives;
 mod vouching;
-mod witness;
+pub(super) mod witness;
 
 pub use catalog::Voters;
 pub use twin::TwinWatch;

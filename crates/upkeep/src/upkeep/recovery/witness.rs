@@ -9,10 +9,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cairn_map::{DiskId, Map, PartitionId};
+use cairn_map::{DiskId, Level, Map, PartitionId};
 use cairn_store::{Handle, Key, Stat};
 
-use crate::floors::{Floors, whole_of};
+use crate::floors::Floors;
 use crate::key;
 use crate::message::{Answer, Listing, Op, Question, Slices};
 use crate::upkeep::Host;
@@ -20,6 +20,20 @@ use crate::upkeep::anti_entropy::{HandOver, PAGE_ENTRIES, is_there, live_members
 
 /// The members that are to become witnesses, and in which partitions.
 type Heirs = BTreeMap<DiskId, BTreeSet<PartitionId>>;
+
+/// Below level 3, a member that has once left a partition cannot note a floor that is presumed for it, and
+/// would take a deleted value for a live one. The error is what an operator is told.
+pub(in crate::upkeep) fn require_level_to_presume(
+    map: &Map,
+    floors: &Floors,
+) -> Result<(), String> {
+    if floors.presumed.is_empty() || map.active_level() >= Level::THIRD {
+        return Ok(());
+    }
+    Err("it knows of deletes that the rebuilt registry lacks, and cannot pass that on at this feature \
+         level; run `cairn admin raise-level`"
+        .into())
+}
 
 impl Host {
     /// Passes on the `floors` of `disk`, whose keys are in `store`. Gives the partitions in which
@@ -34,21 +48,17 @@ impl Host {
         let mut failed = floors.partitions(map);
         if failed.is_empty() {
             return Ok(failed);
+        } else if let Err(remedy) = require_level_to_presume(map, floors) {
+            tracing::warn!("{disk} cannot hand over: {remedy}");
+            return Ok(failed);
         }
-        let mut witnesses = BTreeSet::new();
         for (heir, partitions) in self.find_heirs(disk, store, map, floors).await? {
             let floors = floors.within(map, |id| partitions.contains(&id));
             if !partitions.is_empty() && self.appoint(heir, store, map, floors).await.is_some() {
                 tracing::info!(path = "floor-passed-on", "{heir} knows the floors of {disk}");
                 failed.retain(|id| !partitions.contains(id));
-                witnesses.extend(partitions.into_iter().map(|id| (id, heir)));
             }
         }
-        // Below level 3, a member that has once left notes no presumed floor, so one heir is not enough.
-        let presumed = floors.floors.keys().filter(|it| floors.presumed.contains(it));
-        failed.extend(presumed.map(|&piece| whole_of(map, piece)).filter(|&id| {
-            live_members(map, id).into_iter().any(|it| !witnesses.contains(&(id, it)))
-        }));
         Ok(failed)
     }
 
