@@ -10,11 +10,11 @@ It is independent of the work that it judges. Nothing was built or run, so every
 | Argument | Verdict |
 |---|---|
 | [A Version 2 link](bugs/a-version-2-link-carries-unsigned-conditions.md#version-2-is-now-off) | **Stands**, while plain links must work. The bytes are the same, and a test checks that for puts. That `presigned_v2` is on by default is a choice, which the proof does not cover. |
-| [A backup of 0.1.0](bugs/a-backup-of-0-1-0-diverges.md#what-is-left) | **Holds only for images that differ.** To merge equal ones undoes nothing. Left to try: admit the disks if all have answered the roll call, and all that hold each partition have the same entries. Keep the doubt, and put their writes on record, so that a late disk still diverges. One unfinished write would still need the operator's word. No test restores such a backup. |
+| [A backup of 0.1.0](bugs/a-backup-of-0-1-0-diverges.md#a-fix-that-was-unsafe) | **Holds only for images that differ.** To merge equal ones undoes nothing. Left to try: admit the disks if all have answered the roll call, and all that hold each partition have the same entries. Keep the doubt, and put their writes on record, so that a late disk still diverges. One unfinished write would still need the operator's word. No test restores such a backup. |
 | [The last wrong clock](bugs/the-last-wrong-clock-decides-dates.md#what-is-left) | No date is right in both runs. As the entry says, that is no proof. Left to try: 503 for every contested date. |
 | [A host that names a bucket](bugs/a-host-names-a-bucket-with-no-domain.md#what-is-left) | The requests are the same, but both may get an error. Left to try: refuse also when the path begins with the host's bucket. Such a cluster is already told to set `s3.domain`. |
 | [A start in a spell of zeros](bugs/a-drive-that-reads-as-zeros-is-believed.md) | The bytes are the same only while the spell lasts, and the map knows that a disk belongs there. Left to try: wait `blank_after` then too, unless an operator adds the drive. That delays the rebuild of a drive that was really wiped. |
-| [A disk with no timeline, whose peers are away](bugs/a-disk-with-no-timeline-undoes-a-put.md#what-is-left) | Three disks need not wait for each other for ever. Left to try: a disk answers these look-ups before it is admitted. |
+| [A disk with no timeline, whose peers are away](bugs/a-disk-with-no-timeline-undoes-a-put.md#where-the-counters-show-nothing) | Three disks need not wait for each other for ever. Left to try: a disk answers these look-ups before it is admitted. |
 | [The marker `null`](bugs/a-null-marker-repeats-versions.md), [a failed put without a quorum](a-failed-put-without-a-quorum.md) | Stand. Both runs now get an error. |
 
 ## Changes since f84e09a5

@@ -62,3 +62,26 @@ Runs 1 and 2 leave only an error. In run 3, P1 and P6 forbid it: one node lost p
 An error for disks whose clean stop is not in the map was weighed, and not built. It would close every disk of 0.1.0 that was killed before its upgrade. Nobody else has checked this proof.
 
 [A second reading](reading-the-changed-checks.md) found that it does not cover the test's run, and names a fix to try. [That was built](bugs/a-disk-with-no-timeline-undoes-a-put.md), and mends that run.
+
+## Refusing only what would be presumed
+
+The counters missed a wrong clock, a conditional put and versions. And a rebuild refused every disk of a backup of 0.1.0, though mostly nothing on them conflicts.
+
+| Option | Outcome |
+|---|---|
+| `raise-level` waits until every disk has opened, and only then is a disk with no timeline refused | Not built. It leaves the wrong answer below that level, and needs a precondition in the map. |
+| Refuse a disk that has any write which its peers lack | Not built. Images that were taken one after another always have such writes. |
+| Give the presumed epochs a digest that matches no other | Not built. Disks of the same backup whose digests are known would then diverge. |
+| **Refuse it only if the order of two writes to one name would have to be presumed** | Chosen, at every level (`upkeep/disk/unproven.rs`). |
+
+Only writes from after the disk's last digest, and above the floor, are compared. In a bucket with versions, a look-up shows one register, so a member that lacks the write counts as having another.
+
+- **With no rebuild,** the peers are of the registry's history. A write is contested if none has it or a later one, and one has another. So all three runs of the proof above give an error. In run 3 the remedy is the word
+  that nothing was restored, which rules out the other two. The run of that proof with no restore gives up P6 for a disk that 0.1.0 did not stop cleanly, or whose timeline has rotted.
+- **After a rebuild,** each may be of another history, so any difference counts, and every member must answer. The disk must be a member, only one history may have been admitted, and that must have the digest of the disk's stamp.
+  A disk that is restored without its memory stamps itself anew, so it cannot have left that history unseen. It casts its doubt either way.
+
+The simulator's oracle now lets a damaged disk diverge with no rebuild too.
+
+By reading, the second rule has a gap. A disk of 0.1.0 has outlived a restore of all else, both its peers are then restored again to before a later put, and an image with that put turns up. The earlier put then wins.
+That needs the operator to accept the survivors. No test stages it.

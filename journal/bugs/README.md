@@ -103,7 +103,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A lost disk erases a value after it has handed that over as salvage](a-lost-disk-erases-a-value-that-it-handed-over-as-salvage.md) | fixed |
 | [A backup lacks keys, rights and rules, and the sweep then ends the uploads that a rule kept](a-backup-lacks-keys-and-rules.md) | fixed |
 | [A rename destroys its object if a proxy that speaks HTTP/1.0 stands before the balancer](a-cut-copy-looks-whole-behind-two-proxies.md) | fixed |
-| [A disk with no timeline undoes a put, after the registry went back with its memory](a-disk-with-no-timeline-undoes-a-put.md) | **partly fixed** |
+| [A disk with no timeline undoes a put, after the registry went back with its memory](a-disk-with-no-timeline-undoes-a-put.md) | fixed |
 | [Gets, scrubs and recovery believe a drive that reads as zeros for a while](a-drive-that-reads-as-zeros-is-believed.md) | fixed |
 | [With no `s3.domain`, a request that names its bucket in the host acts on another](a-host-names-a-bucket-with-no-domain.md) | fixed |
 | [A disk that was cut off sweeps away the last copy of a put into a removed bucket](a-last-copy-in-a-removed-bucket-is-swept.md) | fixed |
@@ -189,7 +189,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`safe-to-stop` approves a stop after which every put fails](safe-to-stop-ignores-cuts-and-a-full-registry.md) | fixed |
 | [`setup` misreads addresses and zones, and replaces missing secrets](setup-misreads-its-input.md) | fixed |
 | [A put that races the removal of its bucket brings the bucket back](a-failed-put-brings-a-removed-bucket-back.md) | fixed |
-| [A presumed floor counts as passed on though no member has noted it](a-presumed-floor-is-passed-to-nobody.md) | **partly fixed** |
+| [A presumed floor counts as passed on though no member has noted it](a-presumed-floor-is-passed-to-nobody.md) | fixed |
 | [A retired disk brings deleted objects back once a partition has lost all its settled members](a-retired-disk-undoes-deletes.md) | fixed |
 | [One old disk brings a removed bucket back](one-old-disk-brings-a-removed-bucket-back.md) | fixed |
 | [A rebuild brings back a bucket that was removed while a node was down](a-rebuild-brings-a-removed-bucket-back.md) | fixed |
@@ -364,7 +364,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A drained node whose drive is pulled counts as away](a-drained-node-with-no-drive-counts-as-away.md) | fixed |
 | [A delete by id starves on slow drives](a-delete-by-id-starves-on-slow-drives.md) | **partly fixed** |
 | [A clock that is behind keeps versions whose retention has ended](a-slow-clock-keeps-unlocked-versions.md) | fixed |
-| [A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy](a-backup-of-0-1-0-diverges.md) | **open** |
+| [A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy](a-backup-of-0-1-0-diverges.md) | fixed |
 | [A cluster with no controller reads as whole](a-cluster-without-a-controller-is-whole.md) | fixed |
 | [A controller that reaches no peer keeps its lease](a-cut-off-controller-keeps-its-lease.md) | fixed |
 | [A repair that cannot succeed rewrites the disks for ever](a-hopeless-repair-rewrites-the-disks.md) | fixed |

@@ -1,6 +1,6 @@
 # A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy
 
-Kind: lasting errors. Status: open. Found by: the review of commit fa590a3d.
+Kind: lasting errors. Status: fixed. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Such disks [have no timeline](../disks-without-a-timeline.md), so they cannot sh
 
 ## Fix
 
-None yet. `status` and the runbooks now give that remedy for a backup too, but no rule changed. A tester of backups judged that a workaround, as the first case still fails.
+Such disks [are admitted if no object differs between them](../disks-without-a-timeline.md#refusing-only-what-would-be-presumed), in a doubt that `accept-survivors` ends. Otherwise it takes the operator's word, which `status` and the runbooks give for a backup too.
 
 ## Where else it was sought
 
@@ -20,16 +20,16 @@ Images from 0.2.0 on have timelines.
 
 ## Test
 
-`known_issue_a_backup_of_an_earlier_release_diverges` (a scene, whose disks have their timelines taken off) is expected to fail.
-The remedy's own is `diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored`, which passed before as well. The new steps were run once on real images of 0.1.0, and served all 50 objects that were checked.
+`a_backup_of_an_earlier_release_is_admitted_if_no_write_is_contested` (a scene, whose disks have their timelines taken off) was an expected failure.
+The remedy's own is `diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored`, in which one disk now misses the last put. Its steps were run once on real images of 0.1.0, and served all 50 objects that were checked.
 
 ## Cost
 
-None.
+One more pass over each such index, with look-ups at the peers. That was not timed.
 
-## What is left
+## A fix that was unsafe
 
-It takes an operator's word. Admitting such disks unasked was weighed and not built: images of two histories look the same, and merging those can undo a later put.
+Admitting all such disks unasked was weighed and not built: images of two histories look the same, and merging those can undo a later put.
 
 One fix was suggested, in `cluster/src/upkeep/disk/diverged.rs`: admit them unasked if the roll call is complete and all holders of each partition have equal entries, keep the doubt, and record a branch.
 **That is unsafe.** Equal entries show that the disks in reach agree, but say nothing of one that comes later:
@@ -38,5 +38,4 @@ One fix was suggested, in `cluster/src/upkeep/disk/diverged.rs`: admit them unas
 2. `Timeline::last_shared` counts an epoch as shared unless a digest, an opening or a skip shows otherwise.
 3. So a late disk whose own history parted in those epochs, with no skip, seems to share them. It is merged, its writes are ranked by epochs that both histories used, and an earlier put can undo a later one.
 
-Today the images stay closed in that run. The operator's word has the same gap, but it is the word that no such disk exists. Two readings of the code agree on this, and no test stages it.
-It is no proof that nothing can be done. A safe fix would mark presumed epochs in the map as shared with no later disk, which is a new format and rule. It needs a test that restores a real backup of 0.1.0.
+The fix therefore also demands that the map has the digest of each disk's last opening or round. The operator's word has that gap, but it is the word that no such disk exists.

@@ -1,12 +1,12 @@
 # A disk with no timeline undoes a put, after the registry went back with its memory
 
-Kind: lost data. Status: partly fixed. Found by: a reading of the fix for disks without a timeline.
+Kind: lost data. Status: fixed. Found by: a reading of the fix for disks without a timeline.
 
 **How it showed.** In simulation, disk A had a put of epoch 50, and no note after epoch 10. The registry and the other two went back to 10, took a put, and went on to 100. A returned, and its put replaced the later one.
 
 **Cause.** [A's last epoch has no digest](../disks-without-a-timeline.md#what-is-left), so the map seemed to have passed it.
 
-**Fix.** Before such a disk opens or hands over, it looks up at the members what it wrote after its last note. In one history, a write's counter is above that of every acknowledged write before it.
+**The first fix.** Before such a disk opens or hands over, it looks up at the members what it wrote after its last note. In one history, a write's counter is above that of every acknowledged write before it.
 So if the disk alone has a write that wins by its epoch and loses by its counter, it has diverged: it stays closed, and an operator exports it. To dispute only that write would have erased the later put.
 
 **Where else it was sought.** Members, lost disks and second copies all pass through `admit_history`. After a rebuild, such a disk had diverged already.
@@ -27,8 +27,10 @@ The tests are `a_disk_with_no_timeline_undoes_no_put_if_it_opens_while_its_peers
 
 It costs availability: such a disk that is alone serves no `possibly-stale` read, and hands nothing over, until an operator declares the others lost.
 
-## What is left
+## Where the counters show nothing
 
 - With versioning the two puts are in different registers, and a look-up compares one. This was found by reading.
 - If the lost put came from a clock that was ahead, or the later one was conditional and so kept an old counter, the counters show nothing. [The proof](../disks-without-a-timeline.md#the-proof-for-the-run-of-that-test) covers the first.
-  `known_issue_a_disk_with_no_timeline_undoes_a_put_if_its_own_came_from_a_clock_that_was_ahead`
+
+So the counters are no longer looked at. The disk [diverges whenever it alone has such a write and a member has another](../disks-without-a-timeline.md#refusing-only-what-would-be-presumed), and in a bucket with versions whenever it alone has one.
+The tests are `a_disk_with_no_timeline_undoes_no_put_if_its_own_came_from_a_clock_that_was_ahead`, which was an expected failure, `a_disk_with_no_timeline_and_a_failed_put_opens_on_the_word_that_nothing_was_restored`, and the table in `upkeep/disk/unproven.rs`.
