@@ -629,6 +629,22 @@ fn no_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_k
     }
 }
 
+/// The roll call waits for D, E and F until the operator has done what they say.
+async fn rebuild_and_raise_the_level(stage: &Stage, folders: &[Files]) -> Played {
+    go_back(stage, State::default(), folders);
+    stage.machines().iter().for_each(|machine| machine.start());
+    stage.order(REBUILD).await?;
+    let names_the_remedy = |node| {
+        let disks = stage.machine(node).host().map(|it| it.disks()).unwrap_or_default();
+        disks.iter().any(|(_, state)| state.to_string().contains("raise-level"))
+    };
+    until("they name the remedy", || [D, E, F].into_iter().all(names_the_remedy)).await?;
+    sleep(ms(8000)).await;
+    assert_eq!(stage.map().unheard().count(), 3);
+    crate::operation::upgrades::raise(stage).await?;
+    until("all have answered", || stage.map().unheard().next().is_none()).await
+}
+
 /// A, B and C have all left, and are the members in the rebuilt map. Those that presume the floor pass it
 /// on and are gone before an old image of A brings the value.
 async fn pass_a_presumed_floor_to_members_that_have_left(stage: Stage) -> Played {
@@ -638,17 +654,11 @@ async fn pass_a_presumed_floor_to_members_that_have_left(stage: Stage) -> Played
     delete_without_trace(&stage).await?;
     until_only_objects_are_on(&stage, &[D, E, F]).await?;
     erase_floor_notes(&stage, &[D, E, F]).await;
-    rebuild_from(&stage, &folders).await?;
-    sleep(ms(8000)).await;
-    if stage.map().level() < Level::THIRD {
-        let names_the_remedy = |node| {
-            let disks = stage.machine(node).host().expect("it runs").disks();
-            disks.iter().any(|(_, state)| state.to_string().contains("raise-level"))
-        };
-        assert!([D, E, F].into_iter().all(names_the_remedy), "a disk has presumed its floor");
-        crate::operation::upgrades::raise(&stage).await?;
-        sleep(ms(8000)).await;
+    match stage.map().level() < Level::THIRD {
+        true => rebuild_and_raise_the_level(&stage, &folders).await?,
+        false => rebuild_from(&stage, &folders).await?,
     }
+    sleep(ms(8000)).await;
     stage.bring_back(D, image);
     sleep(ms(8000)).await;
     accept(&stage).await?;

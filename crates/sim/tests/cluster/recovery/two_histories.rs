@@ -17,7 +17,6 @@ use crate::dates::clocks::set_clock;
 use crate::hand_over::old_copies::delete_without_trace;
 use crate::losses::remains::rot_a_leaf_at_a;
 use crate::operation::old_notes::old_vow;
-use crate::protocol::answered_writes::fail_a_put;
 use crate::recovery::registry_runs::{
     Backup, FOUNDERS, cut_all_power, expect_service, replace_unaware_members, serves, start,
     troubles, value,
@@ -865,7 +864,8 @@ fn a_disk_with_no_timeline_and_a_failed_put_opens_on_the_word_that_nothing_was_r
         let landmark = stage.registry.backup().head().expect("it has a log").into();
         pass_epochs(&stage, 50);
         stage.raise_the_floor().await?;
-        let _lost = fail_a_put(&stage, [B, C]).await;
+        let _lost = stage.hold(WRITER, [B, C], "Commit");
+        assert!(stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 200).await.is_err());
         let quiet = stage.isolate(A);
         put_notes_back(&stage, A, landmark).await;
         forget_timeline(&stage, A).await;
