@@ -38,4 +38,4 @@ One fix was suggested, in `cluster/src/upkeep/disk/diverged.rs`: admit them unas
 2. `Timeline::last_shared` counts an epoch as shared unless a digest, an opening or a skip shows otherwise.
 3. So a late disk whose own history parted in those epochs, with no skip, seems to share them. It is merged, its writes are ranked by epochs that both histories used, and an earlier put can undo a later one.
 
-The fix therefore also demands that the map has the digest of each disk's last opening or round. The operator's word has that gap, but it is the word that no such disk exists.
+The fix therefore marks those epochs as shared with no later disk. The operator's word has that gap, but it is the word that no such disk exists.

@@ -65,6 +65,12 @@ impl Map {
         admitted.front().filter(|_| admitted.len() == 1)?.timeline.presumed_up_to(last)
     }
 
+    /// The same, where nobody has said so. Whatever it adds to that history is then shared by no disk that
+    /// turns up later with a timeline of its own, so the writes of the two are not merged.
+    pub fn unshown_timeline(&self, last: Landmark) -> Option<Timeline> {
+        self.presumed_timeline(last)?.unshown_after(self.branches.admitted.front()?.timeline.last)
+    }
+
     /// The branch of a disk that has `timeline`, and whose partitions were last `written` then.
     ///
     /// Every node is sent it, so it leaves out what this map has.

@@ -632,6 +632,7 @@ fn no_deleted_value_returns_if_the_disks_that_knew_have_no_note_no_seat_and_no_k
 /// The roll call waits for D, E and F until the operator has done what they say.
 async fn rebuild_and_raise_the_level(stage: &Stage, folders: &[Files]) -> Played {
     go_back(stage, State::default(), folders);
+    stage.machines().iter().for_each(|machine| machine.install(Level::LATEST));
     stage.machines().iter().for_each(|machine| machine.start());
     stage.order(REBUILD).await?;
     let names_the_remedy = |node| {

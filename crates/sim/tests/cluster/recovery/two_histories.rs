@@ -864,12 +864,12 @@ fn a_disk_with_no_timeline_and_a_failed_put_opens_on_the_word_that_nothing_was_r
         let landmark = stage.registry.backup().head().expect("it has a log").into();
         pass_epochs(&stage, 50);
         stage.raise_the_floor().await?;
-        let _lost = stage.hold(WRITER, [B, C], "Commit");
+        let (_lost, unspread) = (stage.hold(WRITER, [B, C], "Commit"), stage.cut(A, [B, C]));
         assert!(stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 200).await.is_err());
         let quiet = stage.isolate(A);
         put_notes_back(&stage, A, landmark).await;
         forget_timeline(&stage, A).await;
-        drop(quiet);
+        drop((quiet, unspread));
         stage.machine(A).start();
         until("A has diverged", || diverged(&stage) == [A]).await?;
 

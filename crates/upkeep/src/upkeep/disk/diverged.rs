@@ -11,8 +11,8 @@
 use std::collections::BTreeMap;
 
 use cairn_map::{
-    Branch, Change, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
-    Rule, Timeline,
+    Branch, Change, Disk, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet,
+    Refusal, Rule, Timeline,
 };
 use cairn_store::{Error, Handle, Key};
 
@@ -148,21 +148,27 @@ impl DiskOpener<'_> {
         map: &Map,
     ) -> Result<Option<Timeline>, OpenFailure> {
         let (host, disk) = (self.host, (label, last.epoch));
-        let timeline = || host.node.map().presumed_timeline(last);
-        if host.node.map().is_never_restored() && host.node.map().has_diverged(disk) {
-            return Ok(timeline());
+        let now = host.node.map();
+        if now.is_never_restored() && now.has_diverged(disk) {
+            return Ok(now.presumed_timeline(last));
         }
-        let shown = stamped.filter(|&it| host.node.map().timeline_ending_at(it).is_some());
-        let Some(shown) =
-            shown.filter(|_| self.member(label, map).is_some() && timeline().is_some())
-        else {
+        // Only members are compared, so no other disk may be known to have writes.
+        let has_left = |it: &Disk| it.leftover.iter().any(|id| !it.partitions.contains(id));
+        let may_fit = self.member(label, map).is_some()
+            && !map
+                .disks()
+                .any(|it| it.is_lost() || (has_left(it) && it.opened_at < map.rebuilt_at()))
+            && stamped.is_some_and(|it| now.presumed_timeline(it).is_some())
+            && now.unshown_timeline(last).is_some();
+        if !may_fit {
             return Ok(None);
-        };
+        }
+        let shown = stamped.filter(|&it| now.timeline_ending_at(it).is_some());
+        let since = shown.map_or(Epoch(0), |it| it.epoch);
         let _waiting = host.begin_waiting(label, store);
         self.cast_doubt(disk, last_written(host, store, None, map).await?, map).await?;
-        let is_contested =
-            self.is_contested(label, store, shown.epoch, Peers::Unproven, map).await?;
-        Ok(timeline().filter(|_| !is_contested))
+        let is_contested = self.is_contested(label, store, since, Peers::Unproven, map).await?;
+        Ok(host.node.map().unshown_timeline(last).filter(|_| !is_contested))
     }
 
     /// A disk's history has no digest if it ends in writes that no note covers. The registry may then have

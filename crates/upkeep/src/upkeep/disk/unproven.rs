@@ -113,7 +113,9 @@ async fn compare(
             let mut write = Evidence { ours: stat.version, has_versions, ..Evidence::default() };
             let seats = map.partition(id).into_iter().flat_map(|it| it.seats);
             for peer in seats.filter(|&it| it != label) {
-                match map.shows(id, peer) {
+                // One that vets its writes has been restored, and cannot speak for the registry's history.
+                let is_asked = peers == Peers::Unproven && !map.seated(peer).is_lost();
+                match is_asked || map.shows(id, peer) {
                     true => by_member.entry(peer).or_default().push((writes.len(), key)),
                     false => write.hidden += 1,
                 }
