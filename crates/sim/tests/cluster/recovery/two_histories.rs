@@ -881,6 +881,31 @@ fn a_disk_with_no_timeline_and_a_failed_put_opens_on_the_word_that_nothing_was_r
     });
 }
 
+/// The same for a disk whose notes have all rotted. The simulated operator then replaces it.
+#[test]
+fn a_disk_with_a_rotten_timeline_and_a_failed_put_costs_no_acknowledged_one() {
+    let with_few_leaves = |layout: &mut Layout| {
+        (layout.store.leaf_bytes, layout.store.memtable_bytes) = (2048, 500);
+        layout.config.cache_bytes = 0;
+    };
+    let counters = holds_with(with_few_leaves, async |stage| {
+        for nth in 0..40 {
+            stage.client(WRITER).put(&format!("b{nth:02}"), 10).await.expect("all are well");
+        }
+        let (lost, unspread) = (stage.hold(WRITER, [B, C], "Commit"), stage.cut(A, [B, C]));
+        assert!(stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 200).await.is_err());
+        stage.machine(A).crash(Crash::Power);
+        stage.restart(WRITER);
+        drop((lost, unspread));
+        rot_a_leaf_at_a(&stage, "vow");
+        stage.machine(A).start();
+        sleep(ms(5000)).await;
+        stage.probe().await;
+        Ok(())
+    });
+    assert!(counters.get("write-unproven") > 0, "no disk had to show its history");
+}
+
 /// Nothing is restored.
 async fn start_one_disk_of_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
     let last = crash_under_an_earlier_release(stage, &[]).await?;
