@@ -44,7 +44,8 @@ fn a_copy_whose_node_dies_is_cut_short_behind_a_proxy_that_speaks_http_1_0() {
 
 #[test]
 fn a_spent_stream_is_not_stored_through_an_nginx_that_speaks_http_2() {
-    let cluster = cluster(&[]);
+    // Its client writes no path as long as that of a Version 4 link.
+    let cluster = crate::with_version_2(&[]);
     let balancer = Balancer::nginx_with_http_2(&cluster);
     let socket = ("CAIRN_HTTP_2", cluster.folder().join("h2").into());
     run_with(
