@@ -23,6 +23,7 @@ SETTINGS = {
 
 TAGS = {"Tagging": {"TagSet": [{"Key": "a", "Value": "b"}]}}
 DEFAULT_RETENTION = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "GOVERNANCE", "Days": 1}}}
+ENCRYPTION = {"ServerSideEncryptionConfiguration": {"Rules": [{"ApplyServerSideEncryptionByDefault": {"SSEAlgorithm": "AES256"}}]}}
 ATTRIBUTES = {"ObjectAttributes": ["ETag", "ObjectParts"], "MaxParts": 5}
 
 
@@ -67,6 +68,7 @@ class Scene:
         s3.put_bucket_cors(**self.bucket, **cors("https://*.example"))
         s3.put_bucket_tagging(**self.bucket, Tagging={"TagSet": [{"Key": "of", "Value": "bucket"}]})
         s3.put_bucket_lifecycle_configuration(**self.bucket, **lifecycle(30))
+        s3.put_bucket_encryption(**self.locked, **ENCRYPTION)
         s3.put_bucket_policy(**policy(full, "forbidden"))
         s3.put_public_access_block(**self.bucket, **block(True))
         s3.put_bucket_ownership_controls(**self.bucket, **ownership("ObjectWriter"))
@@ -85,6 +87,7 @@ class Scene:
             s3.get_bucket_cors(**self.bucket),
             s3.get_bucket_tagging(**self.bucket),
             s3.get_bucket_lifecycle_configuration(**self.bucket),
+            s3.get_bucket_encryption(**self.locked),
             s3.get_bucket_policy(**self.bucket),
             s3.get_public_access_block(**self.bucket),
             s3.get_bucket_ownership_controls(**self.bucket),
@@ -125,6 +128,9 @@ OPERATIONS = {
     "GetBucketOwnershipControls": (OWNER, lambda it: it.bucket),
     "PutBucketOwnershipControls": (OWNER, lambda it: it.bucket | ownership("BucketOwnerPreferred")),
     "DeleteBucketOwnershipControls": (OWNER, lambda it: it.bucket),
+    "GetBucketEncryption": (OWNER, lambda it: it.locked),
+    "PutBucketEncryption": (OWNER, lambda it: it.locked | ENCRYPTION),
+    "DeleteBucketEncryption": (OWNER, lambda it: it.locked),
     "GetBucketSetting": (OWNER, lambda it: it.bucket),
     "PutBucketSetting": (OWNER, lambda it: it.bucket | {"BucketLoggingStatus": {}}),
     "DeleteBucketSetting": (OWNER, lambda it: it.bucket),
