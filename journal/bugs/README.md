@@ -131,7 +131,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
-| [After two puts in one second, If-Modified-Since gives 304 for the new bytes](two-puts-share-a-second.md) | fixed |
+| [After two puts in one second, If-Modified-Since gives 304 for the new bytes](two-puts-share-a-second.md) | **partly fixed** |
 | [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | fixed |
 | [An object that is replaced just as the clocks reach its date shares it](clocks-reach-a-date-in-the-future.md) | fixed |
 | [With right clocks, a paused write is dated in the future](a-paused-write-is-dated-in-the-future.md) | fixed |

@@ -1,6 +1,6 @@
 # After two puts in one second, If-Modified-Since gives 304 for the new bytes
 
-Kind: wrong answer. Status: fixed. Found by: the review of commit 13063706.
+Kind: wrong answer. Status: partly fixed. Found by: the review of commit 13063706.
 
 **How it showed.** A client read an object, another put followed in the same second, and the client's date then got 304: 60 times in 60, with right clocks.
 
