@@ -40,3 +40,21 @@ That costs each put a listing of one partition. A writer caches nothing, or it c
 ## What was seen
 
 The tests search every file of a cluster for the content, after puts, parts, copies, forms, links and the console, with a plain object as a control. The simulator has scenes of the cluster keys, but no encrypted objects in its random runs: below the frontend they are bytes like any others.
+
+Ceph's s3-tests, with the marks `encryption`, `sse_s3` and `bucket_encryption`, ran once, before bucket policies were built: 79 of 147 passed, and 1 was skipped.
+Of the 67 failures, 57 name KMS and 4 need policies. The last attempt's three that demand the customer's key on a completion, and two that want 400 for a missing part, fail as before.
+One wanted 400 for a method on a read, where Cairn gave 501. That was changed, and the suite not run again.
+
+Four writers made 868 versions on four nodes, by puts, parts and copies, through six rotations and sixteen kills. Each old master key was dropped at once. Every version was read back right.
+
+## The cost
+
+Operations for each core-second of the servers, from `cairn bench --objects 500 --clients 8 --duration 4s` on three nodes of `cairn dev`, in a release build. Plain and encrypted runs alternated, and those with a folder's key came last.
+Other work kept a load of over 100 on the machine's 32 cores, so only a large difference means anything.
+
+| Workload | Plain | With a cluster key | With a folder's key |
+|---|---|---|---|
+| `thumbnails` | 1,281, 1,350, 1,350 | 1,204, 1,392, 1,188 | 910, 969, 997 |
+| `archive` | 729, 681, 682 | 711, 799, 719 | not run |
+
+Encryption itself is lost in that noise. A folder's key cost about a quarter, as each put lists it and reads it again before the commit. All keys of that run lay in one folder. Nothing was measured on hard disks.
