@@ -193,6 +193,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [One call to each node](one-call-a-node.md) | Listings and DeleteObjects share calls, and a grouped bucket asks only some disks for more. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
 | [Attacking cold starts and upgrades](attacking-cold-starts-and-upgrades.md) | No answer was wrong. A node that missed the end of `--never-restored` still read by it, and is now fenced. |
+| [Trying the upgrade to level 4](trying-the-upgrade-to-level-4.md) | No request failed, there and back. Of 75 outside scripts 73 pass, one has a new runbook, and one was not run. |
 | [Attacking saved digests, regained votes and batches](attacking-saved-digests-and-regained-votes.md) | No answer was wrong. A controller that heard no peer ended no maintenance, which is fixed. |
 | [Reading the late changes](reading-the-late-changes.md) | Typed notes, the shared flush, the last fixes and the changed tests were read, and not run. No defect was found. |
 | [Usage and quotas](usage-and-quotas.md) | Disks count beside their digests, one member answers for each partition, and the map hears only of crossings. |
