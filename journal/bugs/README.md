@@ -432,6 +432,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The holder of a presigned URL changes how a browser treats the object](a-presigned-url-does-more-than-was-signed.md) | fixed |
 | [A bucket at its quota can fill the cluster with empty uploads](uploads-pass-the-quota.md) | fixed |
 | [Four small gaps in links and rights](small-gaps-in-rights.md) | fixed |
+| [Three gaps in policies](three-gaps-in-policies.md) | fixed |
 | [A page in one bucket can read another bucket's pages](pages-share-an-origin.md) | fixed |
 | [A composite checksum and an unlisted bucket's ACL mislead S3's tools](two-answers-unlike-amazons.md) | fixed |
 | [A move by s5cmd copies one object and deletes another](a-plus-in-a-copys-source.md) | fixed |

@@ -130,6 +130,21 @@ class OfBuckets(WithObjects):
             self.assert_fails("MalformedPolicy", self.s3.put_bucket_policy, Bucket=self.bucket, Policy=text)
         self.assert_fails("NoSuchBucketPolicy", self.shown)
 
+    def test_a_deny_is_refused_if_it_could_never_hold_for_one_of_its_actions(self):
+        prefix = {"StringLike": {"s3:prefix": "private/*"}}
+        days = {"NumericGreaterThan": {"s3:object-lock-remaining-retention-days": 0}}
+        for wrong in [
+            self.on("Deny", ["s3:ListBucket", "s3:GetObject"], ""),
+            self.on("Deny", ["s3:ListBucket", "s3:GetObject"], "", "/*", condition=prefix),
+            self.on("Deny", "s3:*", "/*", condition=prefix),
+            self.on("Deny", "s3:DeleteObjectVersion", "/*", condition=days),
+            self.on("Deny", "s3:DeleteObject", "/*", condition={"StringEquals": {"s3:x-amz-server-side-encryption": "AES256"}}),
+        ]:
+            with self.subTest(wrong):
+                self.assert_fails("MalformedPolicy", self.set_policy, wrong)
+        self.set_policy(self.on("Deny", "s3:List*", "", condition=prefix), self.on("Deny", "s3:PutObject", "/*", condition=days))
+        self.assert_denied(self.s3.list_objects_v2, Bucket=self.bucket, Prefix="private/")
+
     def test_a_deny_of_everything_stops_every_operation_but_those_on_the_policy(self):
         scene = Scene("public-read")
         for name in scene.names[:3]:
@@ -230,6 +245,13 @@ class KeptPrivate(WithObjects):
             self.assertEqual(self.statuses("/public/a"), {200})
             self.s3.put_bucket_acl(Bucket=self.bucket, ACL="private")
 
+    def test_to_delete_the_policy_also_ends_what_a_block_has_suspended(self):
+        command("set-public", bucket=self.bucket, public="unlisted")
+        self.block(*BLOCKS)
+        self.s3.delete_bucket_policy(Bucket=self.bucket)
+        self.s3.delete_public_access_block(Bucket=self.bucket)
+        self.assertEqual(self.statuses("/public/a"), {403})
+
     def test_enforced_ownership_turns_acls_off(self):
         at = {"Bucket": self.bucket}
         self.s3.put_bucket_acl(**at, ACL="public-read")
@@ -329,6 +351,19 @@ class OfKeys(WithObjects):
         give(key, self.on("Allow", "s3:PutObject", "/*"))
         self.assert_denied(key.s3.put_object, **self.at("public/a"))
         key.s3.put_object(**self.at("new"))
+
+    def test_a_bucket_is_not_created_with_a_setting_that_is_denied(self):
+        key, at = Key(creates=True), {"Bucket": f"{self.bucket}-2"}
+        for action, asked in [
+            ("s3:PutBucketAcl", {"ACL": "public-read"}),
+            ("s3:PutBucketOwnershipControls", {"ObjectOwnership": "BucketOwnerEnforced"}),
+            ("s3:PutBucketVersioning", {"ObjectLockEnabledForBucket": True}),
+            ("s3:PutBucketObjectLockConfiguration", {"ObjectLockEnabledForBucket": True}),
+        ]:
+            give(key, statement("Deny", action, ["*"]))
+            self.assert_denied(key.s3.create_bucket, **at, **asked)
+        give(key, statement("Deny", "s3:PutBucket*", ["*"]))
+        key.s3.create_bucket(**at, ACL="private", ObjectLockEnabledForBucket=False)
 
     def test_a_deny_outweighs_every_right_and_what_would_not_hold_is_refused(self):
         key = Key("owner", "*", creates=True)

@@ -8,6 +8,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::operation::{Input, OPERATIONS, Operation, Target};
 use super::policy::Circumstances;
+use crate::object_lock;
 
 /// The action that lets a request pass a retention in governance mode.
 pub const BYPASS_GOVERNANCE: &str = "BypassGovernanceRetention";
@@ -21,6 +22,14 @@ const IMPLIED: [(&str, &str); 4] = [
     ("x-amz-object-lock-mode", "PutObjectRetention"),
     ("x-amz-object-lock-retain-until-date", "PutObjectRetention"),
     ("x-amz-object-lock-legal-hold", "PutObjectLegalHold"),
+];
+
+/// So does CreateBucket, unless the header has the value that asks for nothing.
+const IMPLIED_BY_CREATION: [(&str, &str, &str); 4] = [
+    ("x-amz-acl", "private", "PutBucketAcl"),
+    ("x-amz-object-ownership", "", "PutBucketOwnershipControls"),
+    (object_lock::ENABLE, "false", "PutBucketObjectLockConfiguration"),
+    (object_lock::ENABLE, "false", "PutBucketVersioning"),
 ];
 
 #[derive(Clone)]
@@ -55,6 +64,13 @@ impl Usage {
         let implied =
             IMPLIED.iter().filter(|it| operation.stores_headers && headers.contains_key(it.0));
         actions.extend(implied.map(|it| it.1));
+        if operation.name == "CreateBucket" {
+            let implied = IMPLIED_BY_CREATION.iter().filter(|(name, nothing, _)| {
+                let mut values = headers.get_all(*name).iter();
+                values.any(|it| !it.as_bytes().eq_ignore_ascii_case(nothing.as_bytes()))
+            });
+            actions.extend(implied.map(|it| it.2));
+        }
         let continues_an_upload = operation.selects("uploadId") && !operation.is_read();
         Self { subject, actions, circumstances: circumstances.asking(headers, continues_an_upload) }
     }

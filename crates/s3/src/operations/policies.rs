@@ -57,7 +57,8 @@ impl Operations {
     ) -> Answer<DeleteBucketPolicyOutput> {
         let permit = permit(&request.extensions);
         let terms = self.terms(permit).await?;
-        if terms.public_read != Public::No && !terms.shows_only_denials() {
+        // Also if a block suspends it, or it would return when that ends.
+        if self.settings(permit).await?.public_read != Public::No && !terms.shows_only_denials() {
             self.configure::<()>(permit, Setting::PublicRead(Public::No)).await?;
         }
         self.set_terms(permit, Topic::BucketPolicy, "").await

@@ -136,6 +136,16 @@ impl Condition {
         matches!(self.fact, Fact::RetentionDays | Fact::Encryption(_))
     }
 
+    /// Whether a request that is judged as `action` can have its fact.
+    pub fn bears_on(&self, action: &str) -> bool {
+        match self.fact {
+            Fact::Prefix => action.starts_with("ListBucket"),
+            Fact::RetentionDays => matches!(action, "PutObject" | "PutObjectRetention"),
+            Fact::Encryption(_) => matches!(action, "PutObject" | "GetObject" | "GetObjectVersion"),
+            Fact::Referer | Fact::SecureTransport | Fact::TlsVersion => true,
+        }
+    }
+
     pub fn holds(&self, usage: &Usage) -> bool {
         let Circumstances { tls, referer, encryption, continues_an_upload, retention_days } =
             &usage.circumstances;

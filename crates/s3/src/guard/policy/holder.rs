@@ -75,6 +75,9 @@ impl Holder {
             let matcher = WildMatch::new(pattern);
             let named = Vec::from_iter(ACTIONS.iter().filter(|it| matcher.matches(&it.1)));
             let are_all_in = |list: &[&str]| named.iter().all(|it| list.contains(&it.0));
+            let on_its_resources =
+                || named.iter().filter(|it| if it.2 { may_be_an_object } else { may_be_a_bucket });
+            let is_tested = |action| conditions.iter().all(|it| it.bears_on(action));
             let flaw = match (self, effect) {
                 _ if named.is_empty() => "is no action that Cairn has",
                 (Self::Bucket, Effect::Allow) if !are_all_in(&PUBLIC_ACTIONS) => {
@@ -86,12 +89,18 @@ impl Holder {
                 (Self::Key, Effect::Allow) if are_all_in(&["CreateBucket"]) => {
                     "is allowed only by `cairn admin may-create-buckets`"
                 }
+                (_, Effect::Deny) if on_its_resources().next().is_none() => {
+                    "applies to none of its resources; objects are BUCKET/*, and the bucket is BUCKET"
+                }
+                (_, Effect::Deny) if !on_its_resources().any(|it| is_tested(it.0)) => {
+                    "has nothing that its condition could test; give it a statement of its own"
+                }
                 _ => "",
             };
             if !flaw.is_empty() {
                 return Err(format!("{:?} {flaw}", format!("s3:{pattern}")));
             }
-            applies |= named.iter().any(|it| if it.2 { may_be_an_object } else { may_be_a_bucket });
+            applies |= on_its_resources().next().is_some();
         }
         applies.then_some(()).ok_or_else(|| {
             "a statement's actions apply to none of its resources; objects are BUCKET/*, and the bucket is BUCKET".into()
