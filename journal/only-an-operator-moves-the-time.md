@@ -40,3 +40,13 @@ The finale used to rely on a leap being believed after 2 s. It now has an operat
 
 If most clocks stood still in the outage, nothing shows that there was one. What is written before they are put right is dated too early, and `accept-time` then ages it by the outage. The same goes for a cluster that began with its clocks behind.
 Machines that were suspended after those writes look the same, so the command says so and the operator decides. `known_issue_accepting_the_time_ages_what_was_written_while_all_clocks_had_stood_still`
+
+This was first listed as something that no design can prevent. A model that wrote neither the proof nor the test [put the usual three questions](checking-the-proofs.md) to it. **The proof does not hold.**
+
+1. The two runs are the same to the nodes: a week's standstill and then a put, or a put and then a week's suspension. They are not the same to clients, whose signatures carry their own time.
+2. The first is the test's run. So the early *date* cannot be prevented, unless no put is taken after any outage.
+3. But the test is about the *delete*, and that may be late in both runs. Each acceptance could record by how much it moved the count, and withhold a leap that came while the nodes ran from all that was written before it. The version then stays for its day in the first run, and a week too long in the second, which breaks no promise.
+
+That needs a record of acceptances, and of which one a version follows. It was not built. The same early dates also [do harm with no acceptance](bugs/paused-machines-end-a-lock.md).
+
+`cairn dev` accepts whatever the clocks show at each start. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before.

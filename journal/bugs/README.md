@@ -24,6 +24,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [A lock ends early if most machines were paused and one has counted on](paused-machines-end-a-lock.md) | **open** |
 | [Two clocks that stood still in an outage end locks and expire new objects](two-clocks-that-stood-still-end-a-lock.md) | fixed |
 | [A bucket that is removed after a false `trust-registry` takes its hidden objects along](a-bucket-removed-after-a-false-word.md) | fixed |
 | [An image that comes after `accept-survivors` loses objects if the floor rises during its hand-over](a-late-image-skips-objects.md) | fixed |
@@ -389,6 +390,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Ten faults of the console](ten-faults-of-the-console.md) | fixed |
 | [With two clocks in reach, a wrong one prolongs a maintenance](two-clocks-prolong-a-maintenance.md) | fixed |
 | [Below feature level 3, one clock that is ahead and one node away stop all puts](one-clock-stops-puts-in-the-upgrade.md) | **open** |
+| [All puts stop if the nodes start with clocks ahead that are then put right](a-start-with-clocks-ahead-stops-puts.md) | **open** |
 | [A delete by id fails in a move within a node while a member is cut off](a-delete-by-id-fails-in-a-move-within-a-node.md) | **open** |
 | [A running node swaps a valid certificate for one with a broken chain](a-broken-chain-replaces-a-good-certificate.md) | **partly fixed** |
 | [A bucket that is named after the cluster's host stops requests by path](a-bucket-named-after-the-host-stops-requests.md) | fixed |

@@ -15,4 +15,11 @@ The date mark itself was not used. It gives `409 AmbiguousDate` to other conditi
 
 **Cost.** No call. A marked object is sent again to clients that ask by date, until it is replaced, and its entry in the index is a few bytes longer. This was not timed.
 
-**What is left.** A voter remembers a claim for a second, and forgets it if it restarts. A claim that stalls for longer, and then lands beneath a put of the same second, leaves that put unmarked. It has no test.
+**What is left.** A voter remembers a claim for a second, and forgets it if it restarts. A claim that stalls for longer, and then lands beneath a put of the same second, leaves that put unmarked.
+`known_issue_a_put_passes_for_a_conditional_one_that_has_stalled`
+
+A second reader staged that, and found a way that needs no such stall. A conditional write looks for unfinished puts, a put then reserves its version, and only then does the other take its ballot. No voter has anything to tell the put, and the conditional write
+stands beneath it. If the put's commit is slower than all the rest of that write, a client can read the one and get 304 for the other. `known_issue_a_put_passes_for_a_conditional_one_that_overtakes_it`
+
+So a longer memory would close only the first. The put has its mark before the race begins, and it is the conditional write that must give way: by looking for unfinished puts again once it has its ballot, as it does in a bucket with versions. That was not built.
+On three real nodes, 120 races of puts, half of them with a conditional one, gave no wrong 304 in 227 tries.

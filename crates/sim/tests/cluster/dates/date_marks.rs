@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_bench::history::Condition;
@@ -133,6 +134,63 @@ fn a_put_does_not_pass_for_one_that_it_has_raced() {
         assert!(new != old && !passes_for(&new, &old), "it passes for the old");
         Ok(())
     });
+}
+
+/// A conditional put has found no unfinished write, and is held up for `stall` after its ballot, or else
+/// just before it. A plain put then takes its date, and lands after the other has been read.
+fn a_put_is_told_from_a_claim_beneath_it(stall: Option<Duration>) {
+    let scene = async move |stage: Stage| {
+        write(&stage, KEY, "put").await.expect("all are well");
+        sleep(ms(2000)).await;
+        let ballot = stage.hold(WRITER, [A, B, C], "Reserve");
+        let race = async {
+            stage.until_caught(&ballot, 2).await?;
+            let mut held = ballot;
+            if let Some(stall) = stall {
+                std::mem::replace(&mut held, stage.hold(WRITER, [A, B, C], "Stat")).release();
+                sleep(stall).await;
+            }
+            let commit = stage.hold(READER, [A, B, C], "Commit");
+            let watch = async {
+                stage.until_caught(&commit, 2).await?;
+                held.release();
+                sleep(ms(400)).await;
+                let old = get(&stage, KEY).await.expect("it was put");
+                commit.release();
+                Ok::<_, Violation>(old)
+            };
+            let client = stage.client(READER);
+            let (put, old) = futures::join!(client.put(KEY, 100), watch);
+            put.expect("all are well");
+            old
+        };
+        let (claim, old) = futures::join!(write(&stage, KEY, "put if present"), race);
+        claim.expect("all are well");
+        let (old, new) = (old?, get(&stage, KEY).await.expect("it was put"));
+        assert_ne!(new.etag, old.etag, "the put has landed last");
+        match passes_for(&new, &old) {
+            true => Err(Violation("new bytes pass for the old".into())),
+            false => Ok(()),
+        }
+    };
+    holds_with(|layout| layout.config.quorum_timeout = ms(5000), scene);
+}
+
+#[test]
+fn a_put_does_not_pass_for_a_conditional_one_that_has_just_had_its_ballot() {
+    a_put_is_told_from_a_claim_beneath_it(Some(ms(200)));
+}
+
+#[test]
+#[should_panic(expected = "all say: new bytes pass for the old")]
+fn known_issue_a_put_passes_for_a_conditional_one_that_has_stalled() {
+    a_put_is_told_from_a_claim_beneath_it(Some(ms(1200)));
+}
+
+#[test]
+#[should_panic(expected = "all say: new bytes pass for the old")]
+fn known_issue_a_put_passes_for_a_conditional_one_that_overtakes_it() {
+    a_put_is_told_from_a_claim_beneath_it(None);
 }
 
 #[test]

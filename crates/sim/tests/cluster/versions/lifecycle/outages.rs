@@ -132,6 +132,44 @@ fn known_issue_accepting_the_time_ages_what_was_written_while_all_clocks_had_sto
     holds_with(with_long_days, enabled(scene));
 }
 
+/// All machines but one are paused for a week, with both their clocks. So it is that one which moves here.
+#[test]
+#[should_panic(
+    expected = "all say: the cluster went back on its word: a locked version is destroyed"
+)]
+fn known_issue_a_lock_ends_unasked_if_most_machines_were_paused_and_one_has_counted_on() {
+    let scene = async |stage: Stage| {
+        stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+        sleep(ms(2000)).await;
+        stage.set_wall_error_ms(READER, WEEK_MS);
+        let host = stage.machine(READER).host().expect("it runs");
+        host.node().take_time_count(host.node().time_count().after(ms(WEEK_MS as u64)));
+        sleep(ms(2000)).await;
+        let client = stage.client(WRITER);
+        if client.put("new", 200).await == Err(Error::WrongClocks) {
+            return Ok(());
+        }
+        set_all_clocks(&stage, WEEK_MS);
+        sleep(ms(2000)).await;
+        is_still_locked(&stage, "new", client.known_ids("new").pop().expect("it was told")).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+/// As when the machines keep local time, and the nodes start before the time daemon has stepped it.
+#[test]
+#[should_panic(expected = "WrongClocks")]
+fn known_issue_puts_stop_if_all_nodes_start_with_clocks_ahead_that_are_then_put_right() {
+    let scene = async |stage: Stage| {
+        be_off_for(&stage, 2 * HOUR_MS).await?;
+        sleep(ms(2000)).await;
+        set_all_clocks(&stage, 0);
+        sleep(LONG_DAY * 2).await;
+        demand(stage.client(WRITER).put("new", 200).await.err(), None)
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
 /// A year without power looks the same, and needs only the operator's word.
 #[test]
 fn a_start_with_clocks_a_year_ahead_gives_no_default_retention() {
