@@ -474,7 +474,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The oracle misses rot between a start and an opening](the-oracle-misses-rot-between-a-start-and-an-opening.md) | fixed |
 | [The oracle forgets which member a failed put was waiting for](the-oracle-forgets-who-was-awaited.md) | fixed |
 | [The oracle counts on a drive that its cache masks](the-oracle-counts-on-a-drive-that-its-cache-masks.md) | fixed |
-| [The checker of versions does not finish one history](a-history-that-the-checker-cannot-finish.md) | **partly fixed** |
+| [The checker of versions does not finish some histories](a-history-that-the-checker-cannot-finish.md) | fixed |
 | [The oracle fails a second try at a settled key that it never made](a-second-try-that-never-asks.md) | fixed |
 | [The oracle takes a salvaged delete marker for a value](a-salvaged-marker-counts-as-a-value.md) | fixed |
 | [The oracle counts a joining disk as a voter](a-joining-disk-counts-as-a-voter.md) | fixed |

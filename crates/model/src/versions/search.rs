@@ -4,6 +4,7 @@
 //! goes by the order of the ids, and gives up on a state as soon as a later answer rules it out.
 //! Every such shortcut only leaves orders out, so none can make a wrong history pass.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
@@ -12,6 +13,8 @@ use super::{Content, Id, Rank, Sight, Stack, Tags, Version};
 
 /// After so many states the search gives up.
 const MOST_STATES: usize = 1_500_000;
+/// The same for a second search, which seldom finds an order where the first has found none.
+const MOST_STATES_AGAIN: usize = 100_000;
 
 pub(super) enum Verdict {
     Holds,
@@ -57,13 +60,26 @@ struct Search<'a, R> {
     shown: BTreeSet<Version<R>>,
     /// The steps that can have each effect.
     authors: BTreeMap<Effect<R>, Vec<usize>>,
+    /// Whether a failed conditional put is left out unless it adds what is owed.
+    is_thrifty: bool,
+    /// Whether any was.
+    has_saved: Cell<bool>,
 }
 
+/// A conditional put that may yet happen keeps its version from being deleted out of hand, and the deletes
+/// of many such versions have too many orders. So those that no answer calls for are first left out.
 pub(super) fn search<R: Rank>(plan: &Plan<R>) -> Verdict {
-    let search = Search::new(plan);
+    let thrifty = Search { is_thrifty: true, ..Search::new(plan) };
+    match run(&thrifty, MOST_STATES) {
+        Verdict::Broken(_) if thrifty.has_saved.get() => run(&Search::new(plan), MOST_STATES_AGAIN),
+        verdict => verdict,
+    }
+}
+
+fn run<R: Rank>(search: &Search<R>, most_states: usize) -> Verdict {
     let mut states = vec![search.first_state()];
     let mut seen = BTreeMap::<u64, Vec<Vec<usize>>>::new();
-    for _ in 0..MOST_STATES {
+    for _ in 0..most_states {
         let Some(mut state) = states.pop() else { return Verdict::Broken("not linearizable") };
         search.take_harmless_steps(&mut state);
         if state.due.is_empty() {
@@ -89,6 +105,8 @@ impl<'a, R: Rank> Search<'a, R> {
             witnesses: BTreeMap::new(),
             shown: BTreeSet::new(),
             authors: BTreeMap::new(),
+            is_thrifty: false,
+            has_saved: Cell::new(false),
         };
         for (at, step) in plan.steps.iter().enumerate() {
             let mut shown = step.sight.and_then(Sight::shown);
@@ -203,10 +221,22 @@ impl<'a, R: Rank> Search<'a, R> {
         let Some((version, _)) = state.stack.get(id).filter(|_| id != Id::Null) else {
             return false;
         };
-        !self.others(state, own).filter_map(|it| it.sight).any(|it| match it {
+        let needs_it = |sight| match sight {
             Sight::NoObject => version.content == Content::Marker,
-            _ => it.shown().is_some_and(|it| it.0 == version),
-        })
+            _ => sight.shown().is_some_and(|it| it.0 == version),
+        };
+        let mut others = self.others(state, own);
+        !others.any(|it| it.sight.is_some_and(needs_it) && !self.is_left_out(state, it))
+    }
+
+    fn is_left_out(&self, state: &State<R>, step: &Step<R>) -> bool {
+        let is_left_out = self.is_thrifty
+            && !step.is_done
+            && step.sight.is_some()
+            && step.effects.iter().any(|it| matches!(it, Effect::Add(_)))
+            && !step.effects.iter().any(|it| state.owed.contains(it));
+        self.has_saved.update(|it| it || is_left_out);
+        is_left_out
     }
 
     fn take_unless_it_ends_a_write(&self, state: &mut State<R>, at: usize) {
@@ -250,7 +280,8 @@ impl<'a, R: Rank> Search<'a, R> {
         }
         // Of failed writes that are alike, the one that ends first is spent first.
         let mut tried = Vec::new();
-        for (at, step) in self.ready(state, &state.possible) {
+        let ready = self.ready(state, &state.possible).into_iter();
+        for (at, step) in ready.filter(|it| !self.is_left_out(state, it.1)) {
             for &effect in step.effects.iter().filter(|&&it| !state.has_ended(step, it)) {
                 for depth in self.depths(state, step, effect) {
                     let attempt = (effect, depth, step.sight, &step.effects);

@@ -199,12 +199,32 @@ impl<R: Rank> Planner<'_, R> {
                 .ok_or("not linearizable: a write went by a mode that the bucket was not in");
         }
         let is_free = |id: &Id<R>| !matches!(id, Id::Own(it) if self.plan.put_at.contains_key(it));
-        let met = self.ids.get(&content).into_iter().flatten().copied().filter(is_free);
+        let met = self.ids.get(&content).into_iter().flatten().copied();
+        let met = met.filter(|id| is_free(id) && self.may_lie_on(*id, put.sight()));
         let mut ids = BTreeSet::from_iter(met.map(Some));
         if content == Content::Marker {
             ids.extend([None, Some(Id::Null)]);
         }
         Ok(ids.into_iter().filter(is_allowed).map(effect).collect())
+    }
+
+    /// False if `id` cannot have been put while the version of `sight` was current: it is no higher, or one
+    /// between the two was there by then.
+    fn may_lie_on(&self, id: Id<R>, sight: Option<Sight<R>>) -> bool {
+        let (Id::Own(new), Some(Sight::Current(Version { id: on @ Id::Own(old), .. }, _))) =
+            (id, sight)
+        else {
+            return true;
+        };
+        let Plan { told, .. } = &self.plan;
+        let was_there = |(&between, &told_between): (&R, &u64)| {
+            between != old
+                && !self.plan.may_be_deleted_by(id, told_between)
+                && told
+                    .get(&new)
+                    .is_some_and(|&by| !self.plan.may_be_deleted_by(Id::Own(between), by))
+        };
+        self.history.ignored.contains(&on) || (old < new && !told.range(old..new).any(was_there))
     }
 
     fn add_listing(

@@ -323,3 +323,42 @@ fn many_requests_that_wait_together_are_judged_without_trying_every_order() {
     check(get(v(60))).unwrap();
     assert!(check(get(v(59))).unwrap_err().to_string().starts_with("not linearizable"));
 }
+
+#[test]
+fn so_are_many_expiries_that_may_each_have_left_a_marker() {
+    let expiry = |nth| {
+        let over = Some(Current(v(nth), None));
+        (10 * nth + 5, Unknown, Action::Put { content: Content::Marker, over, id: None })
+    };
+    let puts = (1..=40).flat_map(|nth| [at(10 * nth, put(v(nth))), expiry(nth)]);
+    let removals = (1..=40).chain([42]).map(|nth| (500, Unknown, remove(v(nth))));
+    // To put 42 first leads nowhere, which shows only after all the orders of the removals.
+    let others = [
+        failed(450, Action::SetMode(Mode::Suspended)),
+        (460, Unknown, attempt(v(41))),
+        at(510, put(v(42))),
+        at(600, list([v(42), v(41)])),
+        at(605, get(v(42))),
+        (610, Unknown, attempt(marker(43))),
+        at(620, get(marker(43))),
+    ];
+    assert!(history(Mode::Enabled, puts.chain(removals).chain(others)).holds());
+}
+
+#[test]
+fn an_expiry_that_no_answer_names_may_still_have_hidden_its_object() {
+    let over = Some(Current(v(1), None));
+    let expiry = (20, Unknown, Action::Put { content: Content::Marker, over, id: None });
+    let past = [at(1, put(v(1))), at(10, Action::SetMode(Mode::Suspended)), expiry];
+    judge(Mode::Enabled, &past, &[Action::Read(NoObject), get(v(1))], &[Action::Read(Nothing)]);
+}
+
+#[test]
+fn an_expiry_leaves_no_marker_above_a_later_version_unless_that_was_gone() {
+    let over = Some(Current(v(1), None));
+    let expiry = (5, Unknown, Action::Put { content: Content::Marker, over, id: None });
+    let past = [at(1, put(v(1))), expiry, at(10, put(v(2)))];
+    judge(Mode::Enabled, &past, &[get(v(2))], &[get(marker(3))]);
+    let past = [&past[..], &[at(20, remove(v(2)))]].concat();
+    judge(Mode::Enabled, &past, &[get(marker(3))], &[get(v(2))]);
+}
