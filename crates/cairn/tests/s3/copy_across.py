@@ -22,7 +22,7 @@ CORS = [{"AllowedMethods": ["GET"], "AllowedOrigins": ["https://example.com"], "
 def old_client(**settings):
     cluster = json.loads(OLD.read_text())
     keys = {"aws_access_key_id": cluster["access_key"], "aws_secret_access_key": cluster["secret_key"]}
-    return client(cluster["nodes"][0]["s3"], **keys, **settings)
+    return client(cluster["nodes"][0]["s3"], region_name=cluster["region"], **keys, **settings)
 
 
 def documented_commands():

@@ -15,6 +15,8 @@ from support import CLUSTER, ENDPOINTS, client, client_without_retries
 from upgrade import CORS, FIRST_PART, LAST_PART, TAGS
 
 FOLDER = Path(os.environ["CAIRN_CLUSTER"]).parent
+# The old build's clients keep the region that it printed.
+CLUSTER["region"] = "us-east-1"
 # The access keys that the old build made, and what it said about each bucket, object and upload.
 RECORDED = FOLDER / "recorded.json"
 HEADERS = {
