@@ -43,7 +43,7 @@ that passed all its tests could still lose data.
 | [Histories that have both written](histories-that-both-wrote.md) | Each disk keeps a timeline. One whose partition another history has written to stays closed until an operator chooses. |
 | [Following the runbooks](following-the-runbooks.md) | Three steps of the guide did not work as written, and several lacked a sentence. A second pass found that a slow backup lacked objects. |
 | [Buckets on the disks](buckets-on-the-disks.md) | Each disk keeps a catalog of buckets, so that objects outlast a registry and folders that all go back. |
-| [Disks without a timeline](disks-without-a-timeline.md) | A disk of 0.1.0 or one with a damaged index is admitted if the map has the digest of its last epoch, or if no order of two writes has to be presumed. |
+| [Disks without a timeline](disks-without-a-timeline.md) | A disk of 0.1.0 or one with a damaged index is admitted if the map has the digest of its last epoch, or, with no rebuild, if no order of two writes has to be presumed. |
 | [Two histories](two-histories.md) | Nodes vow to one history of the map, and a change of its shape needs most of them. So a restored registry costs only errors. |
 | [A roll call after a rebuild](a-roll-call-after-a-rebuild.md) | Saved maps can be older than the disks, so a rebuilt registry waits until every node has handed over what it really holds. |
 | [Accepting survivors with a member away](accepting-with-a-member-away.md) | A member that took no part in the merge is waited for, or marked. |

@@ -72,17 +72,13 @@ The counters missed a wrong clock, a conditional put and versions. And a rebuild
 | `raise-level` waits until every disk has opened, and only then is a disk with no timeline refused | Not built. It leaves the wrong answer below that level, and needs a precondition in the map. |
 | Refuse a disk that has any write which its peers lack | Not built. Images that were taken one after another always have such writes. |
 | Admit a disk after a rebuild only if the map has the digest of its stamp | Built, and passed the scenes. A real backup of 0.1.0 still diverged: that release does not renew the disks' copy of the map when it stops, so two of three stamps lay beyond it. |
-| **Refuse it only if the order of two writes to one name would have to be presumed** | Chosen, at every level (`upkeep/disk/unproven.rs`). |
+| **Refuse it only if the order of two writes to one name would have to be presumed** | Chosen, at every level, where there is no rebuild (`upkeep/disk/unproven.rs`). |
 
 Only writes from after the disk's last digest, and above the floor, are compared. In a bucket with versions, a look-up shows one register, so a member that lacks the write counts as having another.
 
 - **With no rebuild,** the peers are of the registry's history. A write is contested if none has it or a later one, and one has another. So all three runs of the proof above give an error. In run 3 the remedy is the word
   that nothing was restored, which rules out the other two. The run of that proof with no restore gives up P6 for a disk that 0.1.0 did not stop cleanly, or whose timeline has rotted.
-- **After a rebuild,** each may be of another history, so any difference counts, and every member must answer. The disk must be a member, only one history may have been admitted, and no disk may be lost or have left a partition.
-  If the map lacks the digest of its stamp, all its writes are compared. It casts its doubt either way. The epochs that it adds to the map's history get a digest that matches no other,
-  so a later disk with a timeline and writes of its own diverges, and is not [merged unchecked](bugs/a-backup-of-0-1-0-diverges.md#a-fix-that-was-unsafe). That needs no new format.
+- **After a rebuild,** a disk whose last epoch the map does not know still diverges. For a while it was admitted if no member had another write.
+  [A late image could then undo a later put](bugs/a-backup-of-0-1-0-diverges.md#a-fix-that-was-unsafe), so that was taken out.
 
 The simulator's oracle now lets a damaged disk diverge with no rebuild too.
-
-By reading, the second rule has a gap. The map is rebuilt from a copy of one history, a partition's disks of 0.1.0 are of another, no member has a write that differs from theirs, and a further image of the copy's history turns up with one.
-The two are then ranked by their versions, as after the operator's word. No test stages it.

@@ -365,7 +365,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A drained node whose drive is pulled counts as away](a-drained-node-with-no-drive-counts-as-away.md) | fixed |
 | [A delete by id starves on slow drives](a-delete-by-id-starves-on-slow-drives.md) | **partly fixed** |
 | [A clock that is behind keeps versions whose retention has ended](a-slow-clock-keeps-unlocked-versions.md) | fixed |
-| [A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy](a-backup-of-0-1-0-diverges.md) | fixed |
+| [A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy](a-backup-of-0-1-0-diverges.md) | **open** |
 | [A cluster with no controller reads as whole](a-cluster-without-a-controller-is-whole.md) | fixed |
 | [A controller that reaches no peer keeps its lease](a-cut-off-controller-keeps-its-lease.md) | fixed |
 | [A repair that cannot succeed rewrites the disks for ever](a-hopeless-repair-rewrites-the-disks.md) | fixed |

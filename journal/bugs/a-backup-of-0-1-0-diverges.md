@@ -1,6 +1,6 @@
 # A backup of 0.1.0 makes every disk diverge, and the runbook forbade the remedy
 
-Kind: lasting errors. Status: fixed. Found by: the review of commit fa590a3d.
+Kind: lasting errors. Status: open. Found by: the review of commit fa590a3d.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ Such disks [have no timeline](../disks-without-a-timeline.md), so they cannot sh
 
 ## Fix
 
-Such disks [are admitted if no object differs between them](../disks-without-a-timeline.md#refusing-only-what-would-be-presumed), in a doubt that `accept-survivors` ends. Otherwise it takes the operator's word, which `status` and the runbooks give for a backup too.
+None. It takes the operator's word, which `status` and the runbooks give for a backup too.
 
 ## Where else it was sought
 
@@ -20,12 +20,12 @@ Images from 0.2.0 on have timelines.
 
 ## Test
 
-`a_backup_of_an_earlier_release_is_admitted_if_no_write_is_contested` (a scene, whose disks have their timelines taken off) was an expected failure.
-The remedy's own is `diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored`, in which one disk now misses the last put. Its steps were run once on real images of 0.1.0, and served all 50 objects that were checked.
+`known_issue_a_backup_of_an_earlier_release_diverges` (a scene, whose disks have their timelines taken off) is expected to fail.
+The remedy's own is `diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored`. Its steps were run once on real images of 0.1.0, and served all 50 objects that were checked.
 
 ## Cost
 
-One more pass over each such index, with look-ups at the peers. That was not timed.
+None.
 
 ## A fix that was unsafe
 
@@ -38,4 +38,8 @@ One fix was suggested, in `cluster/src/upkeep/disk/diverged.rs`: admit them unas
 2. `Timeline::last_shared` counts an epoch as shared unless a digest, an opening or a skip shows otherwise.
 3. So a late disk whose own history parted in those epochs, with no skip, seems to share them. It is merged, its writes are ranked by epochs that both histories used, and an earlier put can undo a later one.
 
-The fix therefore marks those epochs as shared with no later disk. The operator's word has that gap, but it is the word that no such disk exists.
+Commits 6e572109 and bfb6cb50 built it, and marked those epochs as shared with no later disk. That left the epochs which the map's copy does cover.
+If the copy is of one history and the disks are of another, a late image of the copy's history shows its digest, is admitted, and undoes their later put.
+`a_late_image_of_another_history_undoes_no_put_on_disks_of_an_earlier_release` lost that put on both seeds that were tried, and so did a variant with `accept-survivors` before the image. So it was taken out again.
+
+A safe fix must also have the map remember that it has presumed a history, and compare every later disk with the members. The operator's word has the same gap, but it is the word that no such disk exists.

@@ -58,17 +58,16 @@ impl Map {
         self.branches.admitted.iter().find_map(|it| it.timeline.up_to(last))
     }
 
-    /// The timeline of such a disk, if it is of the only history that has been admitted. `None` if the map
-    /// knows better.
-    pub fn presumed_timeline(&self, last: Landmark) -> Option<Timeline> {
+    /// The timeline of such a disk, on an operator's word that there has been only one history. That
+    /// counts only once the disk has cast its doubt, and never against what the map knows.
+    pub fn presumed_timeline(&self, disk: DiskId, last: Landmark) -> Option<Timeline> {
         let admitted = &self.branches.admitted;
-        admitted.front().filter(|_| admitted.len() == 1)?.timeline.presumed_up_to(last)
-    }
-
-    /// The same, where nobody has said so. Whatever it adds to that history is then shared by no disk that
-    /// turns up later with a timeline of its own, so the writes of the two are not merged.
-    pub fn unshown_timeline(&self, last: Landmark) -> Option<Timeline> {
-        self.presumed_timeline(last)?.unshown_after(self.branches.admitted.front()?.timeline.last)
+        let is_vouched_for = self.is_never_restored() && self.has_diverged((disk, last.epoch));
+        admitted
+            .front()
+            .filter(|_| is_vouched_for && admitted.len() == 1)?
+            .timeline
+            .presumed_up_to(last)
     }
 
     /// The branch of a disk that has `timeline`, and whose partitions were last `written` then.

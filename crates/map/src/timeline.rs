@@ -47,9 +47,6 @@ impl Timeline {
     /// How many blocks are kept, which cover as many epochs as a map remembers; and how many openings.
     pub const MAX_NOTES: u64 = TRAIL_EPOCHS as u64 / Self::BLOCK_EPOCHS;
 
-    /// The digest of an epoch that no disk has shown. It differs from any that a disk shows later.
-    const UNSHOWN: u32 = u32::MAX;
-
     /// The first epoch of the block that `epoch` is in.
     pub fn block_of(epoch: Epoch) -> Epoch {
         Epoch(epoch.0 - epoch.0 % Self::BLOCK_EPOCHS)
@@ -75,21 +72,8 @@ impl Timeline {
     /// The same, unless a digest or a skip shows that it did not. `landmark` may lie beyond its end.
     pub(crate) fn presumed_up_to(&self, landmark: Landmark) -> Option<Self> {
         let theirs = landmark.digest_bits() as u32;
-        let ours = self.digest(landmark.epoch).filter(|&it| it != Self::UNSHOWN);
-        let may_be = theirs == 0 || ours.is_none_or(|ours| ours == theirs);
+        let may_be = theirs == 0 || self.digest(landmark.epoch).is_none_or(|ours| ours == theirs);
         (may_be && self.skip_over(landmark.epoch).is_none()).then(|| self.ending_at(landmark.epoch))
-    }
-
-    /// This history, but with none of its epochs after `shown` shared by a disk that has their digests.
-    /// `None` if they are too many to be noted.
-    pub(crate) fn unshown_after(mut self, shown: Epoch) -> Option<Self> {
-        if self.last.0.saturating_sub(shown.0) > TRAIL_EPOCHS as u64 / 2 {
-            return None;
-        }
-        for epoch in (shown.0 + 1..=self.last.0).map(Epoch) {
-            self.insert(Landmark::from_bits(epoch, Self::UNSHOWN.into()));
-        }
-        Some(self)
     }
 
     fn ending_at(&self, last: Epoch) -> Self {
@@ -231,28 +215,5 @@ impl Map {
             epoch = Epoch(start.0 - 1);
         }
         timeline
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn epochs_that_no_disk_has_shown_are_shared_with_none_that_shows_its_own() {
-        let history = |last| {
-            let mut timeline = Timeline { last: Epoch(last), ..Timeline::default() };
-            (1..=last).for_each(|it| timeline.insert(Landmark::from_bits(Epoch(it), it)));
-            timeline
-        };
-        let presume = |known: &Timeline, last| {
-            let presumed = known.presumed_up_to(Landmark::from_bits(Epoch(last), last));
-            presumed?.unshown_after(known.last)
-        };
-        let first = presume(&history(10), 30).expect("nothing speaks against it");
-        assert_eq!(first.last_shared(&history(40)), Epoch(10));
-        let second = presume(&first, 20).expect("nor against an earlier image");
-        assert_eq!(first.last_shared(&second), Epoch(20));
-        assert_eq!(presume(&first, 1 << 24), None);
     }
 }

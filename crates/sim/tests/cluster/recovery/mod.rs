@@ -2,6 +2,7 @@
 
 pub mod backups;
 pub mod forgotten_floors;
+mod late_images;
 mod lost_marks;
 pub mod never_restored;
 pub mod one_history;

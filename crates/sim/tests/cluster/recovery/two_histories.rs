@@ -524,7 +524,7 @@ fn known_issue_a_put_is_undone_if_its_members_and_the_registry_went_back_with_th
     });
 }
 
-fn pass_epochs(stage: &Stage, count: usize) {
+pub fn pass_epochs(stage: &Stage, count: usize) {
     let (mut head, delta) =
         (stage.registry.backup().head().expect("it has a log"), Change::encode(&[]));
     for _ in 0..count {
@@ -729,15 +729,11 @@ pub async fn put_notes_back(stage: &Stage, node: NodeId, landmark: Landmark) {
     put_back.await.expect("it runs").expect("its disk is well");
 }
 
-/// Every disk has a put from after its last note, but for those that `miss` it.
-async fn crash_under_an_earlier_release(
-    stage: &Stage,
-    miss: &[NodeId],
-) -> Result<Value, Violation> {
+/// Every disk has a put from after its last note.
+async fn crash_under_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
     let landmark = stage.registry.backup().head().expect("it has a log").into();
     pass_epochs(stage, 50);
     stage.raise_the_floor().await?;
-    let _away = Vec::from_iter(miss.iter().map(|&node| stage.isolate(node)));
     stage.put().await?;
     let (last, quiet) = (value(stage).await, [A, B, C].map(|node| stage.isolate(node)));
     sleep(ms(1000)).await;
@@ -750,11 +746,8 @@ async fn crash_under_an_earlier_release(
 }
 
 /// The registry is then lost during the upgrade.
-async fn rebuild_from_disks_of_an_earlier_release(
-    stage: &Stage,
-    miss: &[NodeId],
-) -> Result<Value, Violation> {
-    let last = crash_under_an_earlier_release(stage, miss).await?;
+async fn rebuild_from_disks_of_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
+    let last = crash_under_an_earlier_release(stage).await?;
     stage.registry.restore(State::default());
     start(stage, [A, B, C]);
     stage.order(REBUILD).await?;
@@ -763,23 +756,24 @@ async fn rebuild_from_disks_of_an_earlier_release(
 
 /// The images of a backup that such a release took are just like those disks.
 #[test]
-fn a_backup_of_an_earlier_release_is_admitted_if_no_write_is_contested() {
+#[should_panic(expected = "all say: disks of one history have diverged")]
+fn known_issue_a_backup_of_an_earlier_release_diverges() {
     holds_uncached(async |stage| {
-        let last = rebuild_from_disks_of_an_earlier_release(&stage, &[]).await?;
+        rebuild_from_disks_of_an_earlier_release(&stage).await?;
         let is_judged = |node| serves(&stage, node) || diverged(&stage).contains(&node);
         until("each disk is judged", || [A, B, C].into_iter().all(is_judged)).await?;
-        assert_eq!(diverged(&stage), []);
-        assert!(stage.client(READER).get(KEY).await.is_err(), "an operator must accept them");
-        stage.order(Operation::AcceptSurvivors).await?;
-        expect_service(&stage, last).await
+        match diverged(&stage).is_empty() {
+            true => Ok(()),
+            false => Err(Violation("disks of one history have diverged".into())),
+        }
     });
 }
 
 #[test]
 fn diverged_disks_of_an_earlier_release_are_admitted_on_the_word_that_nothing_was_restored() {
     holds_uncached(async |stage| {
-        let last = rebuild_from_disks_of_an_earlier_release(&stage, &[C]).await?;
-        until("both have diverged", || diverged(&stage) == [A, B]).await?;
+        let last = rebuild_from_disks_of_an_earlier_release(&stage).await?;
+        until("all have diverged", || diverged(&stage) == [A, B, C]).await?;
         assert!(stage.client(READER).get(KEY).await.is_err());
 
         stage.order(Operation::SetNeverRestored(true)).await?;
@@ -908,7 +902,7 @@ fn a_disk_with_a_rotten_timeline_and_a_failed_put_costs_no_acknowledged_one() {
 
 /// Nothing is restored.
 async fn start_one_disk_of_an_earlier_release(stage: &Stage) -> Result<Value, Violation> {
-    let last = crash_under_an_earlier_release(stage, &[]).await?;
+    let last = crash_under_an_earlier_release(stage).await?;
     stage.machine(A).start();
     until("A waits", || trace::counted("peers-awaited") > 0).await?;
     Ok(last)

@@ -4,20 +4,21 @@
 //! over, and is formatted only by an operator's command, once it has been declared lost.
 //!
 //! A disk has no timeline if an earlier release wrote it, or if part of its index is lost. It then takes
-//! that of a history which came through its last epoch. If the map knows of none, it is
-//! [compared](super::unproven) with its peers, and has diverged if the order of any writes would have to
-//! be presumed. An operator's word that nothing was restored stands in for that comparison.
+//! that of a history which came through its last epoch. If a rebuilt map knows of none, the disk has diverged.
+//! One of an earlier release can then be admitted on [an operator's word](Map::presumed_timeline).
+//!
+//! With no rebuild it is [compared](super::unproven) with its peers, and has diverged if the order of any
+//! writes would have to be presumed. The same word stands in for that comparison.
 
 use std::collections::BTreeMap;
 
 use cairn_map::{
-    Branch, Change, Disk, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet,
-    Refusal, Rule, Timeline,
+    Branch, Change, DiskId, DivergedDisk, Epoch, Landmark, Map, PartitionId, PartitionSet, Refusal,
+    Rule, Timeline,
 };
 use cairn_store::{Error, Handle, Key};
 
 use super::open::{DiskOpener, OpenFailure, unratified};
-use super::unproven::Peers;
 use crate::floors::whole_of;
 use crate::key;
 use crate::recovery::{DiskVow, FloorNotes};
@@ -99,11 +100,11 @@ impl DiskOpener<'_> {
         }
         let own = unless_lost(DiskVow::timeline(store).await)?;
         let is_an_earlier_releases = matches!(own, Some(None));
-        let mut timeline = own.flatten().or_else(|| host.node.map().timeline_ending_at(last));
+        let timeline =
+            own.flatten().or_else(|| host.node.map().timeline_ending_at(last)).or_else(|| {
+                host.node.map().presumed_timeline(label, last).filter(|_| is_an_earlier_releases)
+            });
         let disk = (label, last.epoch);
-        if timeline.is_none() && is_an_earlier_releases {
-            timeline = Box::pin(self.stand_in_timeline(label, store, (stamped, last), map)).await?;
-        }
         // An operator has chosen the other side, so it does not matter who comes first this time.
         let is_given_up = map.has_diverged(disk) && self.member(label, map).is_none();
         let mut cause = match timeline {
@@ -138,39 +139,6 @@ impl DiskOpener<'_> {
         Ok(Some(Divergence { advice, may_be_replaced: is_given_up, verdict }))
     }
 
-    /// For a disk of an earlier release whose last writes no digest covers: the timeline of the only history
-    /// that the map knows of, if the disk may take that. It has cast its doubt by then.
-    async fn stand_in_timeline(
-        &self,
-        label: DiskId,
-        store: &Handle,
-        (stamped, last): (Option<Landmark>, Landmark),
-        map: &Map,
-    ) -> Result<Option<Timeline>, OpenFailure> {
-        let (host, disk) = (self.host, (label, last.epoch));
-        let now = host.node.map();
-        if now.is_never_restored() && now.has_diverged(disk) {
-            return Ok(now.presumed_timeline(last));
-        }
-        // Only members are compared, so no other disk may be known to have writes.
-        let has_left = |it: &Disk| it.leftover.iter().any(|id| !it.partitions.contains(id));
-        let may_fit = self.member(label, map).is_some()
-            && !map
-                .disks()
-                .any(|it| it.is_lost() || (has_left(it) && it.opened_at < map.rebuilt_at()))
-            && stamped.is_some_and(|it| now.presumed_timeline(it).is_some())
-            && now.unshown_timeline(last).is_some();
-        if !may_fit {
-            return Ok(None);
-        }
-        let shown = stamped.filter(|&it| now.timeline_ending_at(it).is_some());
-        let since = shown.map_or(Epoch(0), |it| it.epoch);
-        let _waiting = host.begin_waiting(label, store);
-        self.cast_doubt(disk, last_written(host, store, None, map).await?, map).await?;
-        let is_contested = self.is_contested(label, store, since, Peers::Unproven, map).await?;
-        Ok(host.node.map().unshown_timeline(last).filter(|_| !is_contested))
-    }
-
     /// A disk's history has no digest if it ends in writes that no note covers. The registry may then have
     /// gone back with its memory to some epoch `since` the last note, and used theirs again.
     async fn admit_unnoted_writes(
@@ -189,7 +157,7 @@ impl DiskOpener<'_> {
         let was_told = map.has_diverged(disk);
         if !was_told {
             let _waiting = self.member(label, map).map(|it| host.begin_waiting(it, store));
-            if !Box::pin(self.is_contested(label, store, since, Peers::Proven, map)).await? {
+            if !Box::pin(self.is_contested(label, store, since, map)).await? {
                 return Ok(None);
             }
         }

@@ -14,15 +14,6 @@ use crate::key::{self, Kind};
 use crate::upkeep::Host;
 use crate::upkeep::anti_entropy::PAGE_ENTRIES;
 
-/// What is known of the other members' history.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Peers {
-    /// It is the registry's. So a write that one of them has is of that history too.
-    Proven,
-    /// The registry was rebuilt, and each may be of another.
-    Unproven,
-}
-
 /// What the members say to some writes.
 #[derive(Debug, PartialEq)]
 enum Comparison {
@@ -45,23 +36,20 @@ struct Evidence {
 }
 
 impl Evidence {
-    fn judge(self, peers: Peers) -> Comparison {
+    /// The members are of the registry's history, so a write that one of them has is of that history too.
+    fn judge(self) -> Comparison {
         let Self { ours, has_versions, theirs, silent, hidden } = self;
         let differs = |it: &Option<Version>| it.map_or(has_versions, |it| !it.is_same_write(ours));
         let is_contested = theirs.iter().any(differs);
-        let is_shared = theirs.iter().any(|&it| it >= Some(ours));
-        match peers {
-            Peers::Unproven if is_contested || hidden > 0 => Comparison::Contested,
-            Peers::Unproven if !silent.is_empty() => Comparison::Awaits(silent),
-            Peers::Proven if is_shared => Comparison::Fits,
+        if theirs.iter().any(|&it| it >= Some(ours)) {
+            Comparison::Fits
+        } else if !silent.is_empty() && (is_contested || silent.len() + hidden > REPLICAS / 2) {
             // One that is silent may share it. And a later write may be on no member that has answered.
-            Peers::Proven
-                if !silent.is_empty() && (is_contested || silent.len() + hidden > REPLICAS / 2) =>
-            {
-                Comparison::Awaits(silent)
-            }
-            Peers::Proven if is_contested => Comparison::Contested,
-            _ => Comparison::Fits,
+            Comparison::Awaits(silent)
+        } else if is_contested {
+            Comparison::Contested
+        } else {
+            Comparison::Fits
         }
     }
 }
@@ -74,7 +62,6 @@ impl DiskOpener<'_> {
         label: DiskId,
         store: &Handle,
         since: Epoch,
-        peers: Peers,
         map: &Map,
     ) -> Result<bool, OpenFailure> {
         tracing::debug!(path = "writes-compared", "{label} has no digest after {since}");
@@ -83,7 +70,7 @@ impl DiskOpener<'_> {
             if now.rebuilt_at() != map.rebuilt_at() {
                 return Err(OpenFailure::Passing("it must be read again".into()));
             }
-            match compare(self.host, (label, store), since, peers, &now).await? {
+            match compare(self.host, (label, store), since, &now).await? {
                 Comparison::Contested => return Ok(true),
                 Comparison::Fits => return Ok(false),
                 Comparison::Awaits(silent) => {
@@ -100,7 +87,6 @@ async fn compare(
     host: &Host,
     (label, store): (DiskId, &Handle),
     since: Epoch,
-    peers: Peers,
     map: &Map,
 ) -> Result<Comparison, Error> {
     let (mut next, mut silent, mut awaited) = (Some(Key::new()), BTreeSet::new(), BTreeSet::new());
@@ -114,8 +100,7 @@ async fn compare(
             let seats = map.partition(id).into_iter().flat_map(|it| it.seats);
             for peer in seats.filter(|&it| it != label) {
                 // One that vets its writes has been restored, and cannot speak for the registry's history.
-                let is_asked = peers == Peers::Unproven && !map.seated(peer).is_lost();
-                match is_asked || map.shows(id, peer) {
+                match map.shows(id, peer) {
                     true => by_member.entry(peer).or_default().push((writes.len(), key)),
                     false => write.hidden += 1,
                 }
@@ -138,7 +123,7 @@ async fn compare(
             }
         }
         for write in writes {
-            match write.judge(peers) {
+            match write.judge() {
                 Comparison::Contested => return Ok(Comparison::Contested),
                 Comparison::Awaits(disks) => awaited.extend(disks),
                 Comparison::Fits => {}
@@ -168,26 +153,24 @@ mod tests {
         let [lower, ours, higher] = [lower, same, higher].map(Some);
         let one = || BTreeSet::from([DiskId(2)]);
         // The answers, whether the bucket has versions, whether one is silent, and how many are hidden.
-        for (theirs, has_versions, is_silent, hidden, proven, unproven) in [
-            (vec![ours, ours], false, false, 0, Fits, Fits),
-            (vec![None, None], false, false, 0, Fits, Fits),
-            (vec![None, None], true, false, 0, Contested, Contested),
-            (vec![ours, None], true, false, 0, Fits, Contested),
-            (vec![lower, None], false, false, 0, Contested, Contested),
-            (vec![lower, ours], false, false, 0, Fits, Contested),
-            (vec![lower, higher], false, false, 0, Fits, Contested),
-            (vec![lower], false, true, 0, Awaits(one()), Contested),
-            (vec![ours], false, true, 0, Fits, Awaits(one())),
-            (vec![None], false, true, 0, Fits, Awaits(one())),
-            (vec![], false, true, 1, Awaits(one()), Contested),
-            (vec![], false, false, 2, Fits, Contested),
+        for (theirs, has_versions, is_silent, hidden, expected) in [
+            (vec![ours, ours], false, false, 0, Fits),
+            (vec![None, None], false, false, 0, Fits),
+            (vec![None, None], true, false, 0, Contested),
+            (vec![ours, None], true, false, 0, Fits),
+            (vec![lower, None], false, false, 0, Contested),
+            (vec![lower, ours], false, false, 0, Fits),
+            (vec![lower, higher], false, false, 0, Fits),
+            (vec![lower], false, true, 0, Awaits(one())),
+            (vec![ours], false, true, 0, Fits),
+            (vec![None], false, true, 0, Fits),
+            (vec![], false, true, 1, Awaits(one())),
+            (vec![], false, false, 2, Fits),
         ] {
-            for (peers, expected) in [(Peers::Proven, proven), (Peers::Unproven, unproven)] {
-                let (theirs, silent) = (theirs.clone(), if is_silent { one() } else { [].into() });
-                let shown = format!("{theirs:?}");
-                let write = Evidence { ours: same, has_versions, theirs, silent, hidden };
-                assert_eq!(write.judge(peers), expected, "{shown}");
-            }
+            let (shown, silent) =
+                (format!("{theirs:?}"), if is_silent { one() } else { [].into() });
+            let write = Evidence { ours: same, has_versions, theirs, silent, hidden };
+            assert_eq!(write.judge(), expected, "{shown}");
         }
     }
 }
