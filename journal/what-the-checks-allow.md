@@ -1,7 +1,7 @@
-# What the checks inject and allow, at 0.1.0
+# What the checks inject and allow
 
 [docs/testing.md](../docs/testing.md) says how to run the checks. This entry keeps the manual's longer account of them, as it stood at 0.1.0 (commit d2576b7): the faults,
-each excuse that an oracle grants, and what is not explored.
+each excuse that an oracle grants, and what is not explored. The cluster's excuses and operator have [what changed for 0.3.0](reading-the-checks-of-0-3-0.md) too.
 
 ## The cluster's simulator
 
@@ -16,7 +16,7 @@ each excuse that an oracle grants, and what is not explored.
 3. **Storm**, for 3 to 15 simulated seconds. Each run allows only some of the faults below, and a third of them strike just after the map
    has changed.
 4. **Finale.** The faults are lifted. The cluster must become whole, and every key readable. Then all three replicas must hold the same
-   version with the right bytes. Then everything is deleted, and every entry, tombstone, part and byte must go.
+   version with the right bytes. Where lone reads are allowed, one copy of each settled key may then have to serve. Then everything is deleted, and every entry, tombstone, part and byte must go.
 
 A *swarm* has another storm. It draws two to seven kinds of fault, the rare as often as the usual, and strikes with them again and again.
 It lies in wait for a node to take a rare path or to send a chosen request, and as a rule strikes that node within milliseconds. Its clients are
@@ -32,7 +32,7 @@ peers, while another crashes or is drained. The cluster must become whole while 
 | The network | Isolation, splits and single links, one way or both; loss, repeats, delays of seconds; one step of one node held back |
 | The registry | Outage, lost answers, a restart, also with some or all nodes; loss of its data; restoration from a backup, also with machines, from before a node joined, and while only nodes that know no better can reach it |
 | A drive | Slow, hung, stuck flushes, full, failing writes or flushes, dead, read errors, flipped bits, misdirected writes, a rotten last commit, blank; old by any amount, also under a running node; restored to before writes that only it has, and then to after them; several at once, also with their folders |
-| An operator | Adds nodes and drives, drains, forgets, gives up or declares lost disks that are well, splits partitions |
+| An operator | Adds nodes and drives, drains, forgets, gives up or declares lost disks that are well, splits partitions, accepts the time after a jump |
 
 In seven runs of ten, one drive at a time has its contents harmed, and the next only once the cluster is whole. The other runs harm several at once.
 The checks are the same in both. No node is turned back with its memory, since tasks cannot be copied: it is turned back with its drives and its folder, and restarted.
@@ -51,7 +51,8 @@ So the checks go by what was on the drives, and not by which faults were set off
 | An upload ends in one way | It is not both completed and aborted, unless a limit has applied to all that the earlier of the two wrote. | `endings.rs` |
 | Acknowledged means flushed by two (P1, P5) | Autopsies at every acknowledgement of a put, a delete, a part or a new upload. | `flushed.rs` |
 | No last copy is destroyed | Each drive's states are searched for the flush with which an entry vanished. Two members must have had it intact, or it must have been deleted. Damaged entries, salvaged values and discarded bytes are checked too. | `last_copy.rs` |
-| A replica's version never goes back | Every replica is looked at about six times a second, across crashes and rebuilds. | `versions.rs` |
+| A replica's version never goes back | Every replica is looked at about six times a second, across crashes and rebuilds. After a restore or a rebuild, a put may give way to a later conditional write, if the check of last copies agrees. | `versions.rs` |
+| A removed bucket stays removed | It is revived or purged only if an operator has asked, or a restored registry learns of that. Until then its values go only if they are deleted or handed over. | `removals.rs` |
 | Marks tell the truth | With each change to the map, and 20 times a second: a disk with no mark has every acknowledged write, and so has one of any two that vote. | `marks.rs` |
 | The cluster heals (P6) | Each step of the finale must be reached within two simulated minutes, and the run must end within an hour. | (`finale.rs`) |
 
@@ -68,17 +69,23 @@ three limits applied to that very write. From then on it need not have happened.
 | 2. Given up | Each that has it was out of reach when an operator declared it lost, rebuilt the registry without it, or accepted the survivor. |
 | 3. Turned back | Two machines that flushed it were each restored, folder and all, and came up without it and with no record of that. If they went back together with the registry, no member may have it. |
 
+A mode of versioning may be forgotten under limit 1, if two drives had flushed it and faults took every record, the registry's too.
+
 A drive is out of reach if it has failed or been swapped under its node, or if that node is down, paused or cut off, or has just had a message lost or held up.
 
-An error that outlasts the faults leaves the run stuck, unless the simulated operator acts. `errors.rs` allows that in two cases.
+An error that outlasts the faults leaves the run stuck, unless the simulated operator acts. `errors.rs` allows that in these cases.
 
 | The operator | Only if |
 |---|---|
 | Gives up a damaged object | Its newest version is intact on no drive within reach, its disks do not have every block between them, and faults alone spoiled the copies. The value before it must first be served as possibly stale, unless faults on several drives have taken that too. |
-| Gives up a disputed put that failed | It was never acknowledged, a drive has had a later claim on its name, and fewer than two members voted at some time after that. |
+| Settles a disputed put that seems to have failed | A drive has had a later claim on its name, and at some time after that its partition was in doubt or fewer than two members voted. It was never acknowledged, or a drive has lost it, or at most one member had it then. |
+| Replaces a drive that is kept for a last copy | The damage is beyond repair, or is a failed write on one of only two members, or a missing disk may be needed. The check of last copies judges what that erases. |
 | Accepts a survivor | Two members truly lost their writes, and the third did too or was on record as behind. |
 
-It replaces a diverged disk only if two histories can have written, or if the registry was rebuilt and a fault has cost some drive a leaf of its index.
+It replaces a diverged disk only if two histories can have written, if a fault has cost that drive a leaf of its index, or if it has missed two rebuilds.
+
+After a restore, a harmed drive or a disk that was given up, it revives a removed bucket in which clients miss objects. Any other is read as empty, and what disks keep of it is then revived or purged.
+Whenever a node warns of the time, it sets the clocks and accepts them. Neither step asks whether Cairn was right to need it.
 
 The operator also rebuilds a lost registry, replaces drives that cannot be read, declares the disks of dead nodes lost, and adds machines where there are too few. If healing has long waited for a disk that keeps a copy which no disk can read, and an autopsy bears that out, it does what `status` says.
 

@@ -59,7 +59,7 @@ fn a_former_member_does_not_bring_a_failed_put_whose_retry_has_been_erased() {
 
 type Current = Result<Option<Value>, Error>;
 
-async fn put_conditionally(stage: &Stage) -> Current {
+pub(super) async fn put_conditionally(stage: &Stage) -> Current {
     let put = stage.client(READER).put_if(KEY, 300, stage.unchanged().await).await;
     Ok(Some(put.expect("all members are well")))
 }
@@ -359,13 +359,13 @@ fn a_failed_put_over_a_conditional_one_is_disputed_in_a_roll_call() {
     });
 }
 
-async fn back_up_folders(stage: &Stage) -> Vec<Files> {
+pub(super) async fn back_up_folders(stage: &Stage) -> Vec<Files> {
     stage.let_reports_pass().await;
     stage.machines().iter().map(|it| it.folder().files()).collect()
 }
 
 /// Leaves the nodes down.
-fn forget_every_map_since(stage: &Stage, folders: Vec<Files>) {
+pub(super) fn forget_every_map_since(stage: &Stage, folders: Vec<Files>) {
     stage.registry.restore(State::default());
     for (machine, files) in stage.machines().into_iter().zip(folders) {
         machine.crash(Crash::Power);

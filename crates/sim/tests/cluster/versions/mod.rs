@@ -8,6 +8,7 @@ mod locks;
 mod losses;
 mod modes;
 mod order;
+mod passed_over;
 mod reads;
 mod room;
 mod seeds;

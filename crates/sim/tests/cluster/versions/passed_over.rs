@@ -1,0 +1,128 @@
+//! Where the sign of a failed put, a later claim that found it absent, misleads or comes too late.
+
+use cairn_cluster::Operation;
+use cairn_map::Change;
+use cairn_map::registry::State;
+use cairn_sim::Violation;
+use cairn_sim::cluster::machinery::executor::sleep;
+use cairn_sim::cluster::until;
+
+use super::failed_puts::{back_up_folders, forget_every_map_since, put_conditionally};
+use super::*;
+
+/// A put is fenced off, sent again, and acknowledged by A and C. B misses it. If it `is_overtaken`, a
+/// conditional put comes in between.
+async fn send_a_put_again(stage: &Stage, is_overtaken: bool) -> Result<Value, Violation> {
+    let (stall, _missed) =
+        (stage.hold(WRITER, [A, C], "Commit"), stage.hold(WRITER, [B], "Commit"));
+    let put = stage.client(WRITER).put(KEY, 200);
+    stage.until_caught(&stall, 2).await?;
+    if is_overtaken {
+        put_conditionally(stage).await.ok();
+    } else {
+        let epoch = stage.map().members(PARTITION).expect("it exists").epoch;
+        let fence = Change::Fence { partition: PARTITION, epoch };
+        stage.machine(READER).perform(async |host| host.node().propose(fence).await.is_ok()).await;
+    }
+    sleep(ms(100)).await;
+    stall.release();
+    Ok(put.await.expect("two members are well"))
+}
+
+/// C is then wiped. A keeps the put, though the registry `is_lost` or else A is restored.
+async fn keep_it_on_one_disk(stage: Stage, is_overtaken: bool, is_lost: bool) -> Played {
+    let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+    let value = send_a_put_again(&stage, is_overtaken).await?;
+    if is_lost {
+        stage.registry.restore(State::default());
+        stage.wipe(C);
+        stage.order(REBUILD).await?;
+    } else {
+        let with = stage.snapshot(A);
+        stage.client(WRITER).put("another", 100).await.expect("all are well");
+        stage.let_reports_pass().await;
+        stage.wipe(C);
+        stage.bring_back(A, with);
+    }
+    no_rounds.into_iter().for_each(|it| it.release());
+    sleep(ms(15_000)).await;
+    stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+    stage.until_whole().await?;
+    match stage.current().await == Ok(Some(value)) {
+        true => Ok(()),
+        false => Err(Violation("an acknowledged put is lost".into())),
+    }
+}
+
+#[test]
+fn a_put_that_was_sent_again_survives_on_one_disk() {
+    for is_lost in [false, true] {
+        holds_with(with_versions, async move |stage| {
+            keep_it_on_one_disk(stage, false, is_lost).await
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "all say: an acknowledged put is lost")]
+fn known_issue_a_restored_disk_drops_a_put_that_was_sent_again_after_a_conditional_one() {
+    holds_with(with_versions, async |stage| keep_it_on_one_disk(stage, true, false).await);
+}
+
+#[test]
+#[should_panic(expected = "has no mark, and lacks")]
+fn known_issue_a_rebuild_drops_a_put_that_was_sent_again_after_a_conditional_one() {
+    holds_with(with_versions, async |stage| keep_it_on_one_disk(stage, true, true).await);
+}
+
+const E: NodeId = NodeId(7);
+
+/// One newcomer has a failed put, and the other the only copy of the claim that passed it over. The rebuilt
+/// map has forgotten that either had a seat, and its members are restored to before both.
+async fn hand_over_from_two_forgotten_disks(stage: Stage, is_claim_first: bool) -> Played {
+    stage.add_newcomer().await?;
+    stage.add_newcomer().await?;
+    let folders = back_up_folders(&stage).await;
+    let images = [A, B, C].map(|node| (node, stage.snapshot(node)));
+    let has_a_seat = |node| stage.holders(KEY).contains(&stage.disk(node).id);
+    stage.order(Operation::Drain(vec![stage.disk(C).id])).await?;
+    until("the seat has moved", || !has_a_seat(C)).await?;
+    stage.until_whole().await?;
+    let (of_the_put, of_the_claim) = if has_a_seat(D) { (D, E) } else { (E, D) };
+    drop(stage.fail_put([A, B]).await);
+    let away = stage.isolate(of_the_put);
+    stage.give_up(of_the_put).await?;
+    until("it has moved again", || !has_a_seat(of_the_put)).await?;
+    let claimed = put_conditionally(&stage).await;
+    forget_every_map_since(&stage, folders);
+    drop(away);
+    images.into_iter().for_each(|(node, image)| stage.roll_back(node, 0, image));
+    stage.machines().iter().for_each(|it| it.start());
+    stage.order(REBUILD).await?;
+    let slow = stage.hold(if is_claim_first { of_the_put } else { of_the_claim }, [A, B, C], "");
+    sleep(ms(5000)).await;
+    drop(slow);
+    sleep(ms(5000)).await;
+    stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+    stage.until_whole().await?;
+    // The oracle would excuse this, as two machines that flushed the claim went back with the registry.
+    match stage.current().await {
+        Err(Error::PossiblyStale) => Ok(()),
+        found if found == claimed => Ok(()),
+        Ok(Some(found)) if found.size_bytes == 200 => {
+            Err(Violation("a failed put covers a later conditional one".into()))
+        }
+        found => Err(Violation(format!("a get gives {found:?}"))),
+    }
+}
+
+#[test]
+fn a_failed_put_stays_hidden_if_it_is_handed_over_after_the_only_copy_of_the_claim() {
+    holds_once_enabled(async |stage| hand_over_from_two_forgotten_disks(stage, true).await);
+}
+
+#[test]
+#[should_panic(expected = "all say: a failed put covers a later conditional one")]
+fn known_issue_a_failed_put_appears_if_it_is_handed_over_before_the_only_copy_of_the_claim() {
+    holds_once_enabled(async |stage| hand_over_from_two_forgotten_disks(stage, false).await);
+}
