@@ -19,3 +19,26 @@ The review of commit 13063706 had prototypes. Its figures are marked *(review)*,
 
 `cargo xtask hunt` gives each core one process at a time, for a minute, and chooses the campaign that is furthest behind its share.
 One process with many threads was the other way. But a panic ends a release build, and a few seeds take a hundred times as long as the median, which would idle the other threads at the end of each campaign.
+
+## A profile-guided build
+
+| Build | Result |
+|---|---|
+| A profile, with thin LTO | rustc 1.95 crashes in the final link, also after the split of `cluster`. The guess that the one huge crate was the cause was wrong. |
+| A profile, with no LTO | **This is `--profdata`.** 100 seeds took 37.3 processor seconds, against 39.6 for a plain release build. |
+| A profile, with fat LTO and one unit of code | 1.5 times as fast, but 19 minutes for each build *(review)*. A hunt that follows every merge cannot wait for that, so it was not built. |
+
+The second row is one pair of runs on an overloaded machine, and the plain build lacked the changes above. So **no gain of `--profdata` is shown**. Measure it on idle cores, and use fat LTO or remove it.
+
+## The rate at each stage
+
+"Biased" is the two biased campaigns together. The hunt shared the machine with other work, and had 7 to 11 threads.
+
+| Code | `cluster` | Biased | `store` | `upgrades` | `restores` | `swarm` | `lifecycle` | Failed |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| The waiting fixes, 44cb5358 and cd6af83a | 32,513 | | | | | | | 2 of `cluster` |
+| With level 4 and the safe defaults, a4877b1b to c997ac66 | 12,775 | 23,600 | 9,034 | 1,887 | 1,030 | 901 | 840 | 1 of `lifecycle` |
+| With the new rules of time, buckets and drives, 98ba1b0c to 3dda0ea3 | 17,781 | 32,843 | 10,780 | 2,127 | 1,869 | 1,711 | 1,043 | None |
+
+Of the two in `cluster`, one was a loss: a beaten claim was finished in a doubt. The other was an error. In `lifecycle` the checker did not finish a history that is right.
+[The journal of bugs](bugs/README.md) has each. These counts are too small to show one in 400,000.

@@ -54,8 +54,8 @@ pub struct Hunt {
     /// How many seeds run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    // A guided build runs the same seeds faster. It is off by default, as it needs a program that
-    // Rust does not bring. Turn it on for hunts of an hour or more. See `journal/hunting-seeds.md`.
+    // Off by default, as it needs a program that Rust does not bring, and gained only 6% in one noisy
+    // trial. Try it for hunts of many hours. See `journal/hunting-seeds.md`.
     /// Build with a profile, made by this `llvm-profdata` of the LLVM that `rustc -vV` names.
     #[arg(long, value_name = "PROGRAM")]
     profdata: Option<PathBuf>,
