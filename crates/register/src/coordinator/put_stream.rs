@@ -49,6 +49,8 @@ pub struct PutStream {
     taken: [Option<u64>; MAX_SEATS],
     /// When each was sent those that it has not answered for.
     sent_at: [VecDeque<Instant>; MAX_SEATS],
+    /// The members that have dropped the stream, and whose answers for other windows may yet say why.
+    dropped_by: [bool; MAX_SEATS],
     /// The members that have lately been left behind by another write.
     lagging: [bool; MAX_SEATS],
     verdict: Verdict,
@@ -91,6 +93,7 @@ impl PutStream {
             pushed_bytes: 0,
             taken,
             sent_at: Default::default(),
+            dropped_by: [false; MAX_SEATS],
             lagging,
             verdict: Verdict::default(),
             last_push: node.now(),
@@ -287,6 +290,7 @@ impl PutStream {
         self.windows.drain(..self.windows.len() - (self.pushed - slowest) as usize);
         for seat in 0..MAX_SEATS {
             while let Some(taken) = self.taken[seat]
+                && !self.dropped_by[seat]
                 && let in_flight = self.sent_at[seat].len()
                 && let Some((offset, blocks)) =
                     self.windows.get((taken - slowest) as usize + in_flight)
@@ -315,12 +319,26 @@ impl PutStream {
                     self.calls.window_latency(seat).sample(self.calls.node.now() - sent_at);
                 }
                 self.taken[seat] = self.taken[seat].map(|taken| taken + 1);
+                self.dismiss_if_dropped(seat);
+            }
+            // A window that is refused ends the stream, and the answer for the next may overtake it.
+            CallEvent::Answer(seat, Err(Refusal::Missing)) => {
+                self.verdict.note(Refusal::Missing);
+                self.sent_at[seat].pop_front();
+                self.dropped_by[seat] = true;
+                self.dismiss_if_dropped(seat);
             }
             CallEvent::Answer(seat, Err(refusal)) => {
                 self.verdict.note(refusal);
                 self.dismiss(seat);
             }
             CallEvent::Late | CallEvent::Alarm => {}
+        }
+    }
+
+    fn dismiss_if_dropped(&mut self, seat: Seat) {
+        if self.dropped_by[seat] && self.sent_at[seat].is_empty() {
+            self.dismiss(seat);
         }
     }
 
