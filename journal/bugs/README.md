@@ -274,6 +274,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Overloaded and short of processors, a node serves gets and almost no large puts](puts-starve-on-a-node-short-of-processors.md) | fixed |
 | [Copies that wait for a silent source make a healthy disk refuse every request](waiting-copies-stall-a-disk.md) | **open** |
 | [A long put that fills the disks gets 503, and not 507](a-full-disk-passes-for-an-absent-one.md) | fixed |
+| [A forged version stops a node](a-forged-step-stops-a-node.md) | fixed |
 | [Each node leaks a watch in etcd for every ten quiet seconds](watches-pile-up-in-etcd.md) | fixed |
 | [A node on a starved machine serves almost nothing in a flood](a-starved-node-collapses-in-a-flood.md) | **open** |
 | [On very slow disks a node lets the whole crowd in between two batches, or refuses all of it](shedding-lapses-between-batches.md) | **partly fixed** |

@@ -441,7 +441,8 @@ impl<'a> Proposer<'a> {
     /// Unlike a plain write's version, a ballot must be the highest at the moment it is reserved.
     async fn take_ballot(&mut self) -> Result<(), Error> {
         let runtime = &self.coordinator.node.env.runtime;
-        let (guess, writer) = (runtime.wall_ms().max(self.ballot.counter + 1), runtime.random());
+        let (guess, writer) =
+            (runtime.wall_ms().max(self.ballot.counter.saturating_add(1)), runtime.random());
         let mut counter = guess;
         loop {
             let reservation = Reservation::Counter(counter);

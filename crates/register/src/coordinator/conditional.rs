@@ -258,6 +258,7 @@ pub fn above_the_floor(route: &Route) -> Version {
     Version { epoch: route.floor.0, ..Version::default() }
 }
 
+/// Only a forged version has the last step, and no message may stop a node.
 pub fn next_step(base: Version) -> Version {
-    Version { step: base.step + 1, ..base }
+    Version { step: base.step.saturating_add(1), ..base }
 }

@@ -166,7 +166,7 @@ impl Replica {
             let least = held.map(|(_, held)| held.version);
             return Ok(Voiding::Rewrite { above: damaged.version, least });
         }
-        let version = Version { step: damaged.version.step + 1, ..damaged.version };
+        let version = Version { step: damaged.version.step.saturating_add(1), ..damaged.version };
         let submit = match held {
             Some((_, held)) => {
                 let body = Body::whole(&self.node, key, held, Priority::Background);

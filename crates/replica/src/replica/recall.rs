@@ -28,7 +28,8 @@ impl Handler<'_> {
         }
         let mut upload = self.take_upload(lease).ok_or(Refusal::Missing)?;
         upload.cut_short()?;
-        let counter = store.stat(key.clone()).await?.map_or(0, |it| it.version.counter + 1);
+        let counter =
+            store.stat(key.clone()).await?.map_or(0, |it| it.version.counter.saturating_add(1));
         // Equal versions must mean equal contents, and earlier ones may still be being read.
         let version = Version { counter, writer: lease.0, ..Version::default() };
         let (attributes, metadata) = (Attributes::default(), Bytes::new());
