@@ -39,6 +39,7 @@ The second row is one pair of runs on an overloaded machine, and the plain build
 | The waiting fixes, 44cb5358 and cd6af83a | 32,513 | | | | | | | 2 of `cluster` |
 | With level 4 and the safe defaults, a4877b1b to c997ac66 | 12,775 | 23,600 | 9,034 | 1,887 | 1,030 | 901 | 840 | 1 of `lifecycle` |
 | With the new rules of time, buckets and drives, 98ba1b0c to 3dda0ea3 | 17,781 | 32,843 | 10,780 | 2,127 | 1,869 | 1,711 | 1,043 | None |
+| A run of CI, d3cd18b6 | 16,972 | | 96,000 | | | | | 1 of `cluster`, [the oracle's](bugs/the-oracle-wants-a-lapsed-version-kept.md) |
 
 Of the two in `cluster`, one was a loss: a beaten claim was finished in a doubt. The other was an error. In `lifecycle` the checker did not finish a history that is right.
 [The journal of bugs](bugs/README.md) has each. These counts are too small to show one in 400,000.
