@@ -5,7 +5,7 @@ use rand::Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::crash::Fate;
-use crate::{Command, IoError};
+use crate::{Command, FLASH_OFFSET, IoError};
 
 /// How a disk misbehaves. Rates are chances for each request, from 0 to 1.
 ///
@@ -44,11 +44,12 @@ pub(crate) enum Fault {
 }
 
 impl Faults {
+    /// For a `command` to a drive whose offsets go up to `end`.
     pub(crate) fn draw(
         &self,
         rng: &mut impl Rng,
         command: &Command,
-        size_bytes: u64,
+        end: u64,
         sector_bytes: usize,
     ) -> Option<Fault> {
         match command {
@@ -59,17 +60,21 @@ impl Faults {
             Command::Write { .. } if strikes(rng, self.write_error) => Some(Fault::Interrupted),
             Command::Write { data, .. } if strikes(rng, self.write_flip) => flip(rng, data.len()),
             Command::Write { offset, data } if strikes(rng, self.misdirected_write) => {
-                let sector_bytes = sector_bytes as u64;
-                let last = (size_bytes - data.len() as u64) / sector_bytes;
+                // It stays on its own drive.
+                let base = offset & FLASH_OFFSET;
+                let (offset, sector_bytes) = (offset - base, sector_bytes as u64);
+                let last = (end - base - data.len() as u64) / sector_bytes;
                 // One wrong address bit keeps the position within an extent, which is the
                 // likeliest way for stray bytes to pass for the right ones.
                 let near =
                     (offset / sector_bytes) ^ (1 << rng.random_range(0..=(last | 1).ilog2()));
                 let far = rng.random_range(0..=last);
                 let sector = if near <= last && rng.random() { near } else { far };
-                Some(Fault::Misdirected(sector * sector_bytes))
+                Some(Fault::Misdirected(base + sector * sector_bytes))
             }
-            Command::Flush if strikes(rng, self.flush_error) => Some(Fault::Interrupted),
+            Command::Flush | Command::FlushFlash if strikes(rng, self.flush_error) => {
+                Some(Fault::Interrupted)
+            }
             _ => None,
         }
     }

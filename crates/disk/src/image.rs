@@ -25,6 +25,14 @@ impl Image {
         self.pieces.insert(offset, data);
     }
 
+    /// Makes it equal to `other` within `span`.
+    pub(crate) fn copy_from(&mut self, other: &Self, span: Range<u64>) {
+        self.erase(span.clone());
+        let mut excerpt = other.excerpt(span.clone());
+        [0..span.start, span.end..u64::MAX].into_iter().for_each(|rest| excerpt.erase(rest));
+        self.pieces.extend(excerpt.pieces);
+    }
+
     fn erase(&mut self, Range { start: offset, end }: Range<u64>) {
         let touched = self.touching(offset..end).map(|(&start, piece)| (start, piece.clone()));
         for (start, piece) in touched.collect::<Vec<_>>() {

@@ -19,8 +19,10 @@ pub use buffer::Buffer;
 pub use faults::Faults;
 pub use hdd::{DiskTime, Hdd, Usage, Work, WritePolicy};
 pub use image::Image;
-pub use io::{Activity, Command, Completion, Device, Io, IoError, IoId, Priority, Sink, Traits};
+pub use io::{
+    Activity, Command, Completion, Device, FLASH_OFFSET, Io, IoError, IoId, Priority, Sink, Traits,
+};
 pub use real::{
     Control, Disk, Interface, OpenError, Options, Profile, SECTOR_BYTES, open, open_read_only,
 };
-pub use sim::{Counters, Harm, SimDisk};
+pub use sim::{Counters, Harm, Part, SimDisk};

@@ -13,7 +13,7 @@ use rustc_hash::FxBuildHasher;
 use crate::cache::{CachedWrite, WriteCache, WriteCount};
 use crate::crash::{Crash, Fate};
 use crate::faults::{Fault, Placement};
-use crate::{Command, Completion, Faults, Image, Io, IoError, IoId};
+use crate::{Command, Completion, FLASH_OFFSET, Faults, Image, Io, IoError, IoId};
 
 /// A smaller disk keeps the zeros that it is given too, so that rot may strike them.
 const SPARSE_FROM_BYTES: u64 = 64 << 20;
@@ -25,18 +25,42 @@ const SPARSE_FROM_BYTES: u64 = 64 << 20;
 #[derive(Debug, Clone)]
 pub struct SimDisk {
     size_bytes: u64,
+    flash_bytes: u64,
     sector_bytes: usize,
     rng: Xoshiro256PlusPlus,
     faults: Faults,
+    flash_faults: Option<Faults>,
     medium: Image,
     revision: u64,
-    cache: WriteCache,
+    /// One for each [`Part`].
+    caches: [WriteCache; 2],
     unreadable_sectors: BTreeSet<u64>,
     zeroed_reads: u64,
     in_flight: IndexMap<IoId, InFlight, FxBuildHasher>,
     by_age: BTreeMap<u64, IoId>,
     counters: Counters,
     harm: Vec<Harm>,
+}
+
+/// One of the two drives of a disk that has a [flash area](FLASH_OFFSET).
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Part {
+    /// All but that area.
+    Platter,
+    /// The area.
+    Flash,
+}
+
+impl Part {
+    const BOTH: [Self; 2] = [Self::Platter, Self::Flash];
+
+    fn at(offset: u64) -> Self {
+        if offset < FLASH_OFFSET { Self::Platter } else { Self::Flash }
+    }
+
+    fn of(command: &Command) -> Self {
+        if command.is_for_flash() { Self::Flash } else { Self::Platter }
+    }
 }
 
 #[derive(Debug, Clone)]
@@ -77,12 +101,14 @@ impl SimDisk {
     pub fn new(size_bytes: u64, sector_bytes: usize, seed: u64) -> Self {
         Self {
             size_bytes,
+            flash_bytes: 0,
             sector_bytes,
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             faults: Faults::default(),
+            flash_faults: None,
             medium: Image::default(),
             revision: 0,
-            cache: WriteCache::default(),
+            caches: Default::default(),
             unreadable_sectors: BTreeSet::new(),
             zeroed_reads: 0,
             in_flight: IndexMap::default(),
@@ -95,6 +121,31 @@ impl SimDisk {
     /// The disk's size.
     pub fn size_bytes(&self) -> u64 {
         self.size_bytes
+    }
+
+    /// The size of its flash area. A new disk has none.
+    pub fn flash_bytes(&self) -> u64 {
+        self.flash_bytes
+    }
+
+    /// Adds, resizes or with 0 unplugs the flash area. What it holds is there again once it fits.
+    pub fn set_flash_bytes(&mut self, bytes: u64) {
+        self.flash_bytes = bytes;
+        self.revision += 1;
+    }
+
+    /// Makes the flash area what it is in `image`: blank, another disk's, or as it once was. What
+    /// is cached or unreadable there is forgotten, and the platter stays as it is.
+    pub fn replace_flash(&mut self, image: &Image) {
+        self.take_cached(Part::Flash);
+        self.unreadable_sectors.split_off(&(FLASH_OFFSET / self.sector_bytes as u64));
+        self.medium.copy_from(image, FLASH_OFFSET..u64::MAX);
+        self.revision += 1;
+    }
+
+    /// Gives the flash area faults of its own. With `None` it has those of the platter.
+    pub fn set_flash_faults(&mut self, faults: Option<Faults>) {
+        self.flash_faults = faults;
     }
 
     /// What has happened so far.
@@ -129,13 +180,14 @@ impl SimDisk {
 
     /// Puts `io` in flight.
     pub fn submit(&mut self, io: Io) {
-        if let Err(error) = io.command.check(self.size_bytes, self.sector_bytes) {
+        let part = Part::of(&io.command);
+        if let Err(error) = io.command.check(self.end_of(part), self.sector_bytes) {
             panic!("{error}");
         }
         let (id, serial) = (io.id, self.counters.submitted);
         self.counters.submitted += 1;
         self.by_age.insert(serial, id);
-        let request = InFlight { io, serial, submitted_at: self.cache.completed() };
+        let request = InFlight { io, serial, submitted_at: self.cache(part).completed() };
         assert!(self.in_flight.insert(id, request).is_none(), "{id:?} is already in flight");
     }
 
@@ -146,7 +198,7 @@ impl SimDisk {
 
     /// How many writes have completed and are not yet durable.
     pub fn unflushed_writes(&self) -> usize {
-        self.cache.len()
+        self.caches.iter().map(WriteCache::len).sum()
     }
 
     /// Completes the request that has waited longest.
@@ -166,13 +218,15 @@ impl SimDisk {
         let request = self.in_flight.swap_remove(&id).expect("only what is in flight completes");
         self.by_age.remove(&request.serial);
         let command = request.io.command;
-        let fault = self.faults.draw(&mut self.rng, &command, self.size_bytes, self.sector_bytes);
+        let part = Part::of(&command);
+        let (faults, end) = (self.faults_of(part), self.end_of(part));
+        let fault = faults.draw(&mut self.rng, &command, end, self.sector_bytes);
         self.harm = self.harm_of(&command, fault);
         let mut result = Ok(Bytes::new());
         match command {
             Command::Read { offset, len } => result = self.read(offset, len, fault),
             Command::Write { offset, data } => self.write(offset, &data, fault),
-            Command::Flush => self.flush(request.submitted_at, fault),
+            Command::Flush | Command::FlushFlash => self.flush(part, request.submitted_at, fault),
             Command::Yield(_) => {}
         }
         let result = fault.and_then(Fault::error).map_or(result, Err);
@@ -184,19 +238,36 @@ impl SimDisk {
     /// The submitter dies and the power stays on. Completed writes stay readable and volatile.
     /// Those in flight join them wholly, partly or not at all. Nothing in flight completes.
     pub fn kill_process(&mut self) {
-        let writes = self.abandon_in_flight();
-        for write in self.after_power_cut(writes) {
-            self.cache.push(write.offset, write.data);
-        }
+        self.crash(&[]);
     }
 
     /// The power fails: every write that is not durable is kept, dropped or torn, in any order.
     /// Nothing in flight completes.
     pub fn lose_power(&mut self) {
-        let mut writes = self.cache.take_before(self.cache.completed());
-        writes.extend(self.abandon_in_flight());
-        let kept = self.after_power_cut(writes);
-        self.persist(kept);
+        self.crash(&Part::BOTH);
+    }
+
+    /// The same for one part. To the other, only the submitter has died.
+    pub fn lose_power_of(&mut self, part: Part) {
+        self.crash(&[part]);
+    }
+
+    fn crash(&mut self, without_power: &[Part]) {
+        let in_flight = self.abandon_in_flight();
+        for part in Part::BOTH {
+            let has_power = !without_power.contains(&part);
+            let mut writes = if has_power { Vec::new() } else { self.take_cached(part) };
+            writes.extend(in_flight.iter().filter(|it| Part::at(it.offset) == part).cloned());
+            // A disk with no flash draws nothing for it, so that its seeds keep their meaning.
+            if part == Part::Flash && writes.is_empty() {
+                continue;
+            }
+            let kept = self.after_power_cut(writes);
+            match has_power {
+                true => kept.into_iter().for_each(|write| self.keep_in_cache(write)),
+                false => self.persist(kept),
+            }
+        }
     }
 
     /// A random byte that was durably written, if any was.
@@ -223,7 +294,7 @@ impl SimDisk {
     /// What a faultless read would return now.
     pub fn peek(&self, offset: u64, len: usize) -> Vec<u8> {
         let mut bytes = self.medium.read(offset, len);
-        self.cache.lay_over(offset, &mut bytes);
+        self.cache(Part::at(offset)).lay_over(offset, &mut bytes);
         bytes
     }
 
@@ -240,7 +311,8 @@ impl SimDisk {
     /// An idle disk with what is durable on this one, and the same bad sectors.
     pub fn durable(&self) -> Self {
         let (medium, unreadable_sectors) = (self.medium.clone(), self.unreadable_sectors.clone());
-        Self { medium, unreadable_sectors, ..Self::new(self.size_bytes, self.sector_bytes, 0) }
+        let blank = Self::new(self.size_bytes, self.sector_bytes, 0);
+        Self { medium, unreadable_sectors, flash_bytes: self.flash_bytes, ..blank }
     }
 
     /// Makes `image` the disk's contents, and forgets all else: what is in flight, cached or
@@ -252,10 +324,34 @@ impl SimDisk {
 
     /// The same behind the submitter's back: what is in flight goes on, and meets `image`.
     pub fn swap_medium(&mut self, image: Image) {
-        self.cache.take_before(self.cache.completed());
+        Part::BOTH.into_iter().for_each(|part| drop(self.take_cached(part)));
         self.unreadable_sectors.clear();
         self.medium = image;
         self.revision += 1;
+    }
+
+    fn end_of(&self, part: Part) -> u64 {
+        match part {
+            Part::Platter => self.size_bytes,
+            Part::Flash => FLASH_OFFSET + self.flash_bytes,
+        }
+    }
+
+    fn faults_of(&self, part: Part) -> Faults {
+        self.flash_faults.filter(|_| part == Part::Flash).unwrap_or(self.faults)
+    }
+
+    fn cache(&self, part: Part) -> &WriteCache {
+        &self.caches[part as usize]
+    }
+
+    fn keep_in_cache(&mut self, write: CachedWrite) {
+        self.caches[Part::at(write.offset) as usize].push(write.offset, write.data);
+    }
+
+    fn take_cached(&mut self, part: Part) -> Vec<CachedWrite> {
+        let cache = &mut self.caches[part as usize];
+        cache.take_before(cache.completed())
     }
 
     fn harm_of(&self, command: &Command, fault: Option<Fault>) -> Vec<Harm> {
@@ -287,7 +383,7 @@ impl SimDisk {
             return Err(IoError(format!("sector {sector} is unreadable")));
         }
         if fault.is_none()
-            && !self.cache.touches(offset, len)
+            && !self.cache(Part::at(offset)).touches(offset, len)
             && let Some(bytes) = self.medium.share(offset, len)
         {
             return Ok(bytes);
@@ -310,13 +406,13 @@ impl SimDisk {
             self.unreadable_sectors.retain(|sector| !sectors.contains(sector));
         }
         for part in self.landed(CachedWrite { offset, data }, fate) {
-            self.cache.push(part.offset, part.data);
+            self.keep_in_cache(part);
         }
     }
 
-    fn flush(&mut self, completed: WriteCount, fault: Option<Fault>) {
+    fn flush(&mut self, part: Part, completed: WriteCount, fault: Option<Fault>) {
         if fault != Some(Fault::Refused) {
-            let writes = self.cache.take_before(completed);
+            let writes = self.caches[part as usize].take_before(completed);
             let writes = if fault.is_some() { self.after_power_cut(writes) } else { writes };
             self.persist(writes);
         }
@@ -335,7 +431,7 @@ impl SimDisk {
     /// Forgets what is in flight, and returns the writes among it that could still land.
     fn abandon_in_flight(&mut self) -> Vec<CachedWrite> {
         let writes = self.in_flight().filter_map(|io| match &io.command {
-            Command::Write { offset, data } if !self.faults.failed => {
+            Command::Write { offset, data } if !self.faults_of(Part::at(*offset)).failed => {
                 Some(CachedWrite { offset: *offset, data: Bytes::copy_from_slice(data) })
             }
             _ => None,

@@ -5,7 +5,9 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cairn_disk::{Activity, Command, Faults, Image, Io, IoError, IoId, Priority, SimDisk};
+use cairn_disk::{
+    Activity, Command, FLASH_OFFSET, Faults, Image, Io, IoError, IoId, Part, Priority, SimDisk,
+};
 use proptest::prelude::*;
 
 const SECTOR: usize = 16;
@@ -202,4 +204,49 @@ proptest! {
         }
         prop_assert_eq!(image.read(0, 256), array);
     }
+}
+
+const FLASH_SECTOR: usize = FLASH_OFFSET as usize / SECTOR;
+
+/// Which parts always keep a write to each of them through `ending`.
+fn parts_that_keep(ending: impl Fn(&mut SimDisk)) -> [bool; 2] {
+    [0, FLASH_OFFSET].map(|offset| {
+        (0..100).all(|seed| {
+            let mut disk = disk(seed);
+            disk.set_flash_bytes(4096);
+            [0, FLASH_SECTOR].into_iter().for_each(|at| drop(run(&mut disk, write(at, 1, 1))));
+            ending(&mut disk);
+            disk.peek(offset, SECTOR) == sectors(&[1])
+        })
+    })
+}
+
+#[test]
+fn the_platter_and_the_flash_are_flushed_and_lose_power_each_by_itself() {
+    let after = |flush: Command| {
+        parts_that_keep(|disk| {
+            run(disk, flush.clone()).unwrap();
+            disk.lose_power();
+        })
+    };
+    assert_eq!([Command::Flush, Command::FlushFlash].map(after), [[true, false], [false, true]]);
+    assert_eq!(parts_that_keep(|disk| disk.lose_power_of(Part::Flash)), [true, false]);
+    assert_eq!(parts_that_keep(|disk| disk.lose_power_of(Part::Platter)), [false, true]);
+    assert_eq!(parts_that_keep(|disk| disk.replace_flash(&Image::default())), [true, false]);
+}
+
+#[test]
+fn the_flash_goes_back_or_fails_without_the_platter() {
+    let mut disk = disk(0);
+    disk.set_flash_bytes(4096);
+    let images = [1, 2].map(|fill| {
+        let commands =
+            [write(0, 1, fill), write(FLASH_SECTOR, 1, fill), Command::Flush, Command::FlushFlash];
+        commands.into_iter().for_each(|command| drop(run(&mut disk, command).unwrap()));
+        disk.snapshot()
+    });
+    disk.replace_flash(&images[0]);
+    assert_eq!([0, FLASH_OFFSET].map(|offset| disk.peek(offset, 1)[0]), [2, 1]);
+    disk.set_flash_faults(Some(Faults { failed: true, ..Faults::default() }));
+    assert_eq!([0, FLASH_SECTOR].map(|at| run(&mut disk, read(at)).is_ok()), [true, false]);
 }

@@ -68,7 +68,7 @@ impl FaultyFile {
             Command::Write { offset, data } => {
                 self.write(*offset, data.clone(), fault).map(|()| Bytes::new())
             }
-            Command::Flush => self.flush(fault).map(|()| Bytes::new()),
+            Command::Flush | Command::FlushFlash => self.flush(fault).map(|()| Bytes::new()),
         };
         // A timing profile slows its own clock instead.
         if self.profile == Profile::Native {

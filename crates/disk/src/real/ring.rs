@@ -155,7 +155,9 @@ impl Reactor {
             (_, Command::Read { offset, len }) => {
                 Step::Read { fd, offset, buffer: Buffer::with_capacity(len) }
             }
-            (_, Command::Write { .. } | Command::Flush) => unreachable!("these go to threads"),
+            (_, Command::Write { .. } | Command::Flush | Command::FlushFlash) => {
+                unreachable!("these go to threads")
+            }
             (_, Command::Yield(Duration::ZERO)) => Step::Answer(Ok(Bytes::new())),
             (_, Command::Yield(rest)) => Step::Rest(Box::new(rest.into())),
         };

@@ -50,7 +50,7 @@ impl Device for File {
                 fate = (quirks.failing_reads > 0 && !is_hole, Some(offset));
                 quirks.failing_reads -= u32::from(fate.0);
             }
-            Command::Yield(_) => {}
+            Command::FlushFlash | Command::Yield(_) => {}
         }
         quirks.fates.insert(io.id, fate);
         drop(quirks);

@@ -21,7 +21,7 @@ impl Bench {
         let letter = |io: Io| match io.command {
             Command::Read { .. } => ('r', io.id),
             Command::Write { .. } => ('w', io.id),
-            Command::Flush => ('f', io.id),
+            Command::Flush | Command::FlushFlash => ('f', io.id),
             Command::Yield(_) => ('y', io.id),
         };
         std::iter::from_fn(|| self.scheduler.poll_io()).map(letter).unzip()

@@ -161,8 +161,10 @@ impl Trap {
         let writes = match (&io.command, &mut state.stalled) {
             (Command::Read { .. } | Command::Yield(_), _) => return self.disk.submit(io, sink),
             (Command::Write { .. }, _) => 1,
-            (Command::Flush, Some(stalled)) => return stalled.push((io, sink.clone())),
-            (Command::Flush, None) => {
+            (Command::Flush | Command::FlushFlash, Some(stalled)) => {
+                return stalled.push((io, sink.clone()));
+            }
+            (Command::Flush | Command::FlushFlash, None) => {
                 state.unflushed_writes = 0;
                 0
             }

@@ -67,7 +67,8 @@ impl Device for Fenced {
     }
 
     fn submit(&self, io: Io, sink: &Sink) {
-        let is_counted = matches!(io.command, Command::Write { .. } | Command::Flush);
+        let is_counted =
+            matches!(io.command, Command::Write { .. } | Command::Flush | Command::FlushFlash);
         let mut is_admitted = false;
         self.fence.0.send_if_modified(|state| {
             is_admitted = state.generation == self.generation;
