@@ -81,6 +81,9 @@ const FORKS_THAT_ONCE_FAILED: &[u64] = &[275900628905231];
 /// The same for swarms.
 const SWARMS_THAT_ONCE_FAILED: &[u64] = &[182397418603782, 180332452078584, 107281350498560];
 
+/// The same for upgrades.
+const UPGRADES_THAT_ONCE_FAILED: &[u64] = &[326805321509659];
+
 #[test]
 fn random_runs_keep_every_promise_and_reach_the_rare_paths() {
     const RUNS: u64 = 600;
@@ -171,10 +174,11 @@ fn random_runs_keep_every_promise_with_bodies_in_small_extents() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    let kinds: [(Simulation, _); 3] = [
+    let kinds: [(Simulation, _); 4] = [
         (simulate, ONCE_FAILED),
         (simulate_fork, FORKS_THAT_ONCE_FAILED),
         (simulate_swarm, SWARMS_THAT_ONCE_FAILED),
+        (simulate_upgrade, UPGRADES_THAT_ONCE_FAILED),
     ];
     for (simulation, seeds) in kinds {
         let replay = |run: Run| simulation(Run::quiet(seeds[run.seed as usize]));

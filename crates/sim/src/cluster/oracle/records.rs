@@ -1,9 +1,10 @@
 //! When the cluster may forget an entry of its catalog, such as a feature level or a mode of versioning.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::notes::{CatalogPiece, Note};
-use cairn_map::{CatalogEntry, Map};
+use cairn_map::{CatalogEntry, Epoch, Map};
 use cairn_store::Key;
 
 use crate::cluster::machinery::{Autopsy, Drive};
@@ -48,17 +49,29 @@ pub(super) fn was_every_record_lost(
     })
 }
 
-/// How many drives had flushed an entry that `is_record` by `time`, even if rot hid it at once.
-pub(super) fn drives_that_flushed(
+/// Whether the drives had flushed an entry that `is_record` when its change was acknowledged, even if
+/// rot hid it at once. Two are enough. Fewer are only if most nodes had no disk to write it to.
+pub(super) fn was_duly_flushed(
     world: &World,
-    time: Duration,
+    (asked, told): (Duration, Duration),
     is_record: impl Fn(&CatalogEntry) -> bool,
-) -> usize {
+) -> bool {
     let has_flushed = |drive: &Drive| {
-        let states = drive.between(Duration::ZERO, time);
+        let states = drive.between(Duration::ZERO, told);
         states.iter().rev().any(|it| has_record(&it.in_use(), &is_record))
     };
-    world.drives().filter(|(_, drive)| has_flushed(drive)).count()
+    let have_done_their_part = |map: Arc<Map>| {
+        let counts = |node| !map.is_emptied_by_loss(node);
+        map.is_majority_of(counts, |node| {
+            let mut opened = map.disks_of(node).filter(|it| it.opened_at > Epoch(0)).peekable();
+            opened.peek().is_none() || opened.any(|it| has_flushed(&world.drive(it)))
+        })
+    };
+    let meanwhile =
+        world.registry.revisions().into_iter().filter(|it| asked < it.at && it.at <= told);
+    let mut maps = meanwhile.map(|it| it.map).chain([world.registry.map_at(asked)]);
+    world.drives().filter(|(_, drive)| has_flushed(drive)).count() > 1
+        || maps.any(have_done_their_part)
 }
 
 fn has_record(autopsy: &Autopsy, is_record: impl Fn(&CatalogEntry) -> bool) -> bool {

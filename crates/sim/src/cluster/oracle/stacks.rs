@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use super::Excuse;
 use super::history::time;
 use super::limits::{Limits, Write};
-use super::records::{drives_that_flushed, was_every_record_lost};
+use super::records::{was_duly_flushed, was_every_record_lost};
 use crate::Violation;
 use crate::cluster::machinery::{executor, trace};
 use crate::cluster::{Value, World};
@@ -240,7 +240,7 @@ fn check_across_lost_modes(
     Ok(())
 }
 
-/// Whether two drives had flushed a record of a `change` to `mode` when that was acknowledged, and faults
+/// Whether the drives had flushed a record of a `change` to `mode` when that was acknowledged, and faults
 /// had taken every record by `until`. An entry from before the change is no record of it, even with the
 /// same mode. One that outdates it takes its place on a drive, and then faults must have taken those too.
 fn was_mode_lost(
@@ -266,7 +266,7 @@ fn was_mode_lost(
         was_every_record_lost(world, (change.start, until), |it| is_it(it) && !earlier.contains(it))
     };
     let is_as_new = |it: &CatalogEntry| ends_a_mode(null, it) && !earlier.contains(it);
-    drives_that_flushed(world, change.end, is_as_new) > 1
+    was_duly_flushed(world, (change.start, change.end), is_as_new)
         && (were_lost(&|it| is_record_of(mode, null, it)) || were_lost(&|it| ends_a_mode(null, it)))
 }
 

@@ -1,10 +1,12 @@
 //! The oracle itself: the map may go back on a level or a removal only for a cause.
 
+use std::rc::Rc;
+
 use cairn_cluster::notes::{CatalogPiece, Note};
-use cairn_map::{CatalogEntry, Change, Level};
+use cairn_map::{CatalogEntry, Change, Level, Versioning};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Crash, Excuse, ms};
+use cairn_sim::cluster::{Crash, Excuse, Layout, World, ms, script};
 
 use super::planted_faults::{erase, is_caught};
 use crate::operation::upgrades::{old_release, raise, upgrade};
@@ -48,6 +50,55 @@ fn but_not_if_the_nodes_erase_theirs() {
     let is_it =
         |(_, Violation(it)): &&(u64, Violation)| it.contains("went back from feature level");
     assert_eq!(summary.violations.iter().filter(is_it).count() as u64, summary.runs, "{summary}");
+}
+
+/// The nodes start with no drives, and `change` is acknowledged. The registry and every folder then go back
+/// to before it. The drives come last, and a put is made.
+fn forget_before_there_are_drives(change: impl AsyncFn(&Rc<World>) + Copy + Sync + 'static) {
+    let layout = || Layout {
+        drives: 0,
+        from_birth: true,
+        has_versions: true,
+        first_level: Level::FIRST,
+        ..Layout::plain(3)
+    };
+    let scene = async move |world: Rc<World>| {
+        let machines = world.machines();
+        machines.iter().for_each(|it| it.install(Level::LATEST));
+        machines.iter().for_each(|it| it.crash(Crash::Process));
+        machines.iter().for_each(|it| it.start());
+        sleep(ms(3000)).await;
+        let registry = world.registry.backup();
+        let folders = Vec::from_iter(machines.iter().map(|it| it.folder().files()));
+        change(&world).await;
+        machines.iter().for_each(|it| it.crash(Crash::Power));
+        world.registry.restore(registry);
+        for (machine, files) in machines.iter().zip(folders) {
+            machine.folder().replace(files);
+            machine.add_drive();
+            machine.start();
+        }
+        world.until_whole().await?;
+        world.client(A).put(KEY, 100).await.expect("all is well");
+        Ok(())
+    };
+    let played = campaign(8).run(|run| script(run, layout, scene).map(|it| it.counters));
+    let runs = played.runs;
+    assert_eq!(played.expect_no_violation().get(Excuse::LostWithoutRecord.counter()), runs);
+}
+
+#[test]
+fn a_level_that_was_raised_before_there_were_drives_may_be_forgotten() {
+    forget_before_there_are_drives(async |world| {
+        assert_eq!(world.raise_level(A).await, Some(Ok((Level::FIRST, Level::LATEST))));
+    });
+}
+
+#[test]
+fn so_may_a_mode_of_versioning() {
+    forget_before_there_are_drives(async |world| {
+        world.client(A).set_versioning(Versioning::Enabled).await.expect("all is well");
+    });
 }
 
 #[test]
