@@ -1,14 +1,17 @@
 //! Where the sign of a failed put, a later claim that found it absent, misleads or comes too late.
 
 use cairn_cluster::Operation;
+use cairn_disk::Image;
 use cairn_map::Change;
 use cairn_map::registry::State;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::until;
+use cairn_sim::cluster::{Excuse, until};
 
 use super::failed_puts::{back_up_folders, forget_every_map_since, put_conditionally};
 use super::*;
+use crate::oracle::excuses::undo;
+use crate::oracle::planted_faults::erase;
 
 /// A put is fenced off, sent again, and acknowledged by A and C. B misses it. If it `is_overtaken`, a
 /// conditional put comes in between.
@@ -73,6 +76,59 @@ fn known_issue_a_restored_disk_drops_a_put_that_was_sent_again_after_a_condition
 #[should_panic(expected = "has no mark, and lacks")]
 fn known_issue_a_rebuild_drops_a_put_that_was_sent_again_after_a_conditional_one() {
     holds_with(with_versions, async |stage| keep_it_on_one_disk(stage, true, true).await);
+}
+
+/// A version is acknowledged, and `nodes` lose it with no record of that. Gives it, and a backup of A that
+/// has it.
+async fn lose_a_version(stage: &Stage, nodes: &[NodeId]) -> Result<(Kept, Image), Violation> {
+    let mut lost = None;
+    let add = async {
+        lost = Some((stage.add().await, stage.snapshot(A)));
+        Ok(())
+    };
+    undo(stage, nodes, false, add).await?;
+    Ok(lost.expect("it was added"))
+}
+
+#[test]
+fn a_version_that_was_lost_unrecorded_is_dropped_if_it_comes_back_after_a_claim() {
+    let counters = holds_once_enabled(async |stage| {
+        let (lost, image) = lose_a_version(&stage, &[A, B, C]).await?;
+        stage.until_whole().await?;
+        let claimed = put_conditionally(&stage).await;
+        stage.bring_back(A, image);
+        sleep(ms(2000)).await;
+        stage.until_whole().await?;
+        assert_eq!(stage.by_id(lost.id).await, Ok(None));
+        stage.until_current(claimed).await
+    });
+    assert!(counters.get(Excuse::LostWithoutRecord.counter()) > 0, "{counters}");
+}
+
+#[test]
+fn but_to_drop_one_that_came_back_and_was_read_before_the_claim_is_caught() {
+    let scene = async |stage: Stage| {
+        let no_rounds = stage.cut(C, [A, B]);
+        let (lost, _) = lose_a_version(&stage, &[A, B]).await?;
+        let (register, away) = (key::register(&stage.store_key(KEY), lost.id), stage.isolate(C));
+        stage.probe().await;
+        drop((no_rounds, away));
+        let has_it =
+            |node| stage.machine(node).drives()[0].contents().autopsy().stat(&register).is_some();
+        until("C has given it back", || has_it(A) && has_it(B)).await?;
+        stage.until_whole().await?;
+        assert_eq!(stage.by_id(lost.id).await, Ok(Some(lost.value)));
+        put_conditionally(&stage).await.ok();
+        for node in [A, B, C] {
+            erase(&stage, node, &register).await;
+            // Or the check of running replicas would notice first.
+            stage.machine(node).die();
+        }
+        Ok(())
+    };
+    let summary = play(with_versions, enabled(scene));
+    let is_it = |(_, Violation(it)): &&(u64, Violation)| it.contains("which the members lack");
+    assert!(summary.violations.iter().filter(is_it).count() as u64 * 2 > summary.runs, "{summary}");
 }
 
 const E: NodeId = NodeId(7);
