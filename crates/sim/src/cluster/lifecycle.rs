@@ -7,7 +7,7 @@ use cairn_cluster::ObjectInfo;
 use cairn_map::{Day, Expiration, Filter, LifecycleRule, NoncurrentExpiration};
 
 use super::machinery::{DAWN_MS, dice, executor, trace};
-use super::{Layout, World, ms, until_nothing};
+use super::{Layout, World, ms, timekeeper, until_nothing};
 use crate::Violation;
 
 pub(super) fn draw_layout() -> Layout {
@@ -60,6 +60,7 @@ impl World {
         if self.layout.demands_settled_keys {
             self.set_rules(&rules).await?;
             until_nothing(async || {
+                timekeeper::correct_a_late_start(self).await;
                 let obstacle = match self.client(self.any_machine().id).list_versions("", 100).await
                 {
                     Ok(names) => overdue(&rules, &names)?,

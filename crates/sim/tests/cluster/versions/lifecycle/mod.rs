@@ -103,3 +103,23 @@ fn random_runs_expire_all_that_is_due_and_nothing_else() {
         assert!(counters.get(path) > 0, "no run reached {path}:\n{counters}");
     }
 }
+
+/// The finale demands that the object expires.
+#[test]
+fn the_operator_corrects_a_time_that_was_accepted_a_few_minutes_late() {
+    let demanding = |layout: &mut Layout| {
+        with_short_days(layout);
+        layout.demands_settled_keys = true;
+    };
+    holds_with(demanding, async |stage| {
+        let set_clocks =
+            |by| stage.machines().iter().for_each(|it| stage.set_wall_error_ms(it.id, by));
+        set_clocks(-360_000);
+        stage.order(cairn_cluster::Operation::AcceptTime { seen_ms: None }).await?;
+        set_clocks(0);
+        stage.set_rules([current_after(1)]).await;
+        sleep(DAY * 3).await;
+        assert!(stage.current().await.is_ok_and(|it| it.is_some()), "the count is not late");
+        Ok(())
+    });
+}
