@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use cairn_disk::{Image, SimDisk};
-use cairn_store::{Config, Key, Opened};
+use cairn_store::{Config, Key, Label, Opened};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -104,12 +104,16 @@ impl Contents {
     /// Whether a store opens it with a flush count of `noted`, if it has a note of that. With no note,
     /// as in an autopsy, rot in the last batch passes for a torn write, and the count is lower.
     pub fn bears_out(&self, noted: u64) -> bool {
-        let noted_flush_counts = self.outline().opened.iter().map(|it| (it.label, noted)).collect();
-        let config = Config { noted_flush_counts, ..Config::default() };
+        let Some(Opened { label, .. }) = self.outline().opened else { return false };
         *self.notes.lock().entry(noted).or_insert_with(|| {
-            let autopsy = Autopsy::with(self.disk.clone(), config);
-            autopsy.opened.as_ref().is_ok_and(|it| it.flush_count == noted)
+            self.autopsy_with_note(label, noted).opened.is_ok_and(|it| it.flush_count == noted)
         })
+    }
+
+    /// What a store makes of it that has `noted` a flush count for `label`, and so corrects flipped bits.
+    pub fn autopsy_with_note(&self, label: Label, noted: u64) -> Autopsy {
+        let config = Config { noted_flush_counts: [(label, noted)].into(), ..Config::default() };
+        Autopsy::with(self.disk.clone(), config)
     }
 
     /// What the store that was running made of it. That has its index in memory, whatever rot has

@@ -98,6 +98,21 @@ impl Timeline {
         starts.iter().zip(ends).filter_map(finds_it_gone).collect()
     }
 
+    /// The disk and the flush count that its node found at a `start` without `version` of `key`. A drive
+    /// that no autopsy opens may still open with the node's note.
+    pub fn found_at(&self, start: &Start, key: &Key, version: Version) -> Option<(DiskId, u64)> {
+        self.at(start.at).disk.or_else(|| {
+            let (disk, _) = self.until(start.at).iter().rev().find_map(|it| it.disk)?;
+            let past = self.drive.between(Duration::ZERO, start.at);
+            let label = past.iter().rev().find_map(|it| it.outline().opened)?.label;
+            let notes = start.in_folder.iter().chain(&start.in_registry);
+            let noted = notes.filter(|it| it.0 == disk).map(|it| it.1).max()?;
+            let store = past.last()?.autopsy_with_note(label, noted);
+            let opened = store.opened.as_ref().ok().filter(|_| !store.shows(key, version))?;
+            Some((disk, opened.flush_count))
+        })
+    }
+
     /// Whether it may have flushed at `time` what its states do not show.
     pub fn may_hide(&self, time: Duration) -> bool {
         self.machine.writes_on_after_harm(&self.drive, time)

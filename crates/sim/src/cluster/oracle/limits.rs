@@ -219,7 +219,9 @@ impl<'a> Limits<'a> {
             let fault = timeline.until(start.at).iter().rfind(|state| state.by_fault);
             let first = starts.iter().find(|it| fault.is_none_or(|fault| it.at >= fault.since));
             let Some(first) = first else { return false };
-            let Some((disk, kept)) = timeline.at(first.at).disk else { return false };
+            let Some((disk, kept)) = timeline.found_at(first, self.key, write.version) else {
+                return false;
+            };
             // If the count has not fallen, it was the drive's own node that forgot the write.
             let has_fallen = flushed.disk.is_some_and(|(it, count)| it == disk && count > kept);
             let tells =

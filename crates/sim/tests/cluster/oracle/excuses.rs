@@ -108,6 +108,39 @@ fn so_may_one_that_is_undone_by_backups_whose_last_batch_has_rotted() {
     assert!(needed(&counters).contains(&Excuse::LostWithoutRecord));
 }
 
+/// Two frames in a row have a flipped bit each, which only a store with a note corrects.
+#[test]
+fn so_may_one_that_is_undone_by_backups_that_no_autopsy_opens() {
+    let counters = holds_uncached(async |stage| {
+        stage.let_reports_pass().await;
+        for name in ["first", "second", "third", "fourth"] {
+            stage.client(WRITER).put(name, 10).await.expect("all are well");
+            sleep(ms(20)).await;
+        }
+        let (unreported, sector) =
+            (stage.hold_reports(), u64::from(stage.layout.geometry.sector_bytes));
+        let backups = [A, B, C].map(|node| {
+            let drive = stage.machine(node).drives().remove(0);
+            let store = drive.contents().autopsy();
+            for name in ["first", "second"] {
+                let copy = store.stat(&stage.store_key(name)).and_then(|it| it.object);
+                drive.disk().flip_bit(copy.expect("it is there").position / sector * sector + 20);
+            }
+            assert!(drive.contents().autopsy().opened.is_err());
+            (node, stage.back_up(node))
+        });
+        stage.put().await?;
+        for (node, backup) in backups {
+            stage.restore(node, backup);
+            stage.machine(node).start();
+        }
+        drop(unreported);
+        stage.probe().await;
+        Ok(())
+    });
+    assert!(needed(&counters).contains(&Excuse::LostWithoutRecord));
+}
+
 #[test]
 fn a_put_that_every_disk_loses_on_record_may_not_be_forgotten_until_an_operator_says_so() {
     let scene = async |stage: Stage| {
