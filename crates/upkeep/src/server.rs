@@ -125,7 +125,7 @@ impl Service for Server {
                 let answer = match (self.upkeep.get(), *question) {
                     (Some(answer), question) => answer(question).await?,
                     // A node without upkeep makes no reports, and so has none to have forgotten.
-                    (None, Question::Confirm { .. }) => Answer::Done,
+                    (None, Question::Confirm { .. } | Question::ConfirmAll { .. }) => Answer::Done,
                     (None, Question::SyncCatalog { under }) => Answer::Shape(under),
                     (None, _) => return Err(Refusal::Unreachable),
                 };

@@ -4,10 +4,10 @@
 //! is cut off may not know that it is behind. So any two members may agree on a past. Only the third
 //! can tell, or the registry, by a report that a machine does not remember making.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{DiskId, Epoch, Members, NodeId, REPLICAS, Rule};
+use cairn_map::{DiskId, Epoch, Level, Members, NodeId, REPLICAS, Rule};
 use futures::future::try_join_all;
 
 use crate::Node;
@@ -28,8 +28,24 @@ pub async fn confirm(node: Arc<Node>, witnesses: Witnesses, since: Epoch) -> Res
     if !node.expects_memory_snapshots() || !node.peek_map().obeys(Rule::WitnessesConfirm) {
         return Ok(());
     }
-    let ask = |(disk, id)| node.call(id, Request::Upkeep(Question::Confirm { disk, since }.into()));
-    let answers = try_join_all(witnesses.into_iter().map(ask));
+    let level = node.peek_map().active_level();
+    let ask = |(id, question): (_, Question)| node.call(id, Request::Upkeep(question.into()));
+    let answers = try_join_all(questions(witnesses, since, level).into_iter().map(ask));
     let answers = node.env.runtime.within(node.config.quorum_timeout / 4, answers).await;
     answers.ok_or(Refusal::Unreachable)?.map(drop)
+}
+
+/// One for each node, or before [`Level::FOURTH`] for each disk. A listing may need most disks.
+fn questions(witnesses: Witnesses, since: Epoch, level: Level) -> Vec<(NodeId, Question)> {
+    let mut by_node = BTreeMap::<_, Vec<_>>::new();
+    witnesses.into_iter().for_each(|(disk, id)| by_node.entry(id).or_default().push(disk));
+    let mut questions = Vec::new();
+    for (id, disks) in by_node {
+        if disks.len() > 1 && level >= Level::FOURTH {
+            questions.push((id, Question::ConfirmAll { disks, since }));
+        } else {
+            questions.extend(disks.into_iter().map(|disk| (id, Question::Confirm { disk, since })));
+        }
+    }
+    questions
 }

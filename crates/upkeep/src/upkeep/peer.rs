@@ -20,6 +20,16 @@ impl Host {
 
     async fn answer_now(self: &Arc<Self>, question: Question) -> Result<Answer, Refusal> {
         let serving = |disk| self.serving.lock().get(&disk).cloned().ok_or(Refusal::Unreachable);
+        let confirm = async |disks: Vec<_>, since| {
+            self.confirm_for_a_request().await.ok_or(Refusal::Unreachable)?;
+            // One that has lost changes may have lost reports, or be of a history that is over.
+            let is_sound = !self.follower().has_refused_registry();
+            // A disk that an earlier check has closed was no part of this one.
+            let has_served = |disk| serving(disk).is_ok_and(|it| it.opened_at <= since);
+            (is_sound && disks.into_iter().all(has_served))
+                .then_some(Answer::Done)
+                .ok_or(Refusal::Unreachable)
+        };
         match question {
             Question::Probe => {
                 let serving = self.serving.lock().clone().into_values();
@@ -102,15 +112,8 @@ impl Host {
                 let merged = self.merge(&*serving(disk)?, partitions).await;
                 merged.map(|()| Answer::Done).ok_or(Refusal::Unreachable)
             }
-            Question::Confirm { disk, since } => {
-                self.confirm_for_a_request().await.ok_or(Refusal::Unreachable)?;
-                // One that has lost changes may have lost reports, or be of a history that is over.
-                let is_sound = !self.follower().has_refused_registry();
-                // A disk that an earlier check has closed was no part of this one.
-                (is_sound && serving(disk)?.opened_at <= since)
-                    .then_some(Answer::Done)
-                    .ok_or(Refusal::Unreachable)
-            }
+            Question::Confirm { disk, since } => confirm(vec![disk], since).await,
+            Question::ConfirmAll { disks, since } => confirm(disks, since).await,
             Question::SyncCatalog { under } => {
                 let (runtime, limit) = (&self.node.env.runtime, self.node.config.quorum_timeout);
                 let shape = runtime.within(limit, self.sync_catalogs(under)).await.flatten();

@@ -130,6 +130,7 @@ impl Question {
             | Self::Usage(..)
             | Self::AreCommitted { .. } => Level::FIRST,
             Self::WereAnswered { .. } | Self::Absences => Level::FOURTH,
+            Self::ConfirmAll { .. } => Level::FOURTH,
         }
     }
 }

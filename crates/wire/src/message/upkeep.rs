@@ -98,6 +98,8 @@ pub enum Question {
     WereAnswered { under: Landmark, entries: Vec<(Key, Version)> },
     /// How long the node has seen disks to be silent. Gives [`Answer::Absences`].
     Absences,
+    /// [`Self::Confirm`], for several of the node's disks at once.
+    ConfirmAll { disks: Vec<DiskId>, since: Epoch },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

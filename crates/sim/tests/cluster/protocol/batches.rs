@@ -13,7 +13,7 @@ use crate::stage::{Played, campaign};
 
 const NODES: u32 = 10;
 const DISKS: u64 = 2 * NODES as u64;
-const CALLS: [&str; 3] = ["Scan", "Reserve", "Commit"];
+const CALLS: [&str; 4] = ["Scan", "Reserve", "Commit", "Confirm"];
 const PAGES: &str = "pages asked for";
 
 /// The client's node has no disks, so all its calls cross the network, where they are counted.
@@ -82,6 +82,19 @@ fn a_listing_and_each_step_of_many_deletes_take_one_call_for_each_node() {
         let calls = counted(["Reserve", "Commit"], deletes).await;
         assert!(calls.iter().all(|&it| it <= nodes), "{calls:?}");
         assert!(list(&client, 1000).await.is_empty());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_listing_that_misses_a_node_has_each_other_node_confirmed_once() {
+    holds_with_depth(0, async |world, client| {
+        let (names, machine) = (fill(&client, &[60]).await, world.machine(NodeId(1)));
+        machine.crash(cairn_sim::cluster::Crash::Process);
+        let listing = async { assert_eq!(list(&client, 1000).await, names) };
+        let [calls] = counted(["Confirm"], listing).await;
+        assert!((2..u64::from(NODES)).contains(&calls), "{calls} calls");
+        machine.start();
         Ok(())
     });
 }
