@@ -120,9 +120,8 @@ impl CatalogEntry {
     /// The level that the cluster had, at least, when a disk noted this.
     pub fn level(&self) -> Level {
         match self {
-            Self::Removed(_) | Self::Created { .. } | Self::Revoked { .. } | Self::Doubted(_) => {
-                Level::FIRST
-            }
+            Self::Removed(id) | Self::Created { id, .. } | Self::Doubted(id) => id.level(),
+            Self::Revoked { .. } => Level::FIRST,
             Self::Terms { .. } => Level::FOURTH,
             Self::Withdrawn { privilege, .. } => privilege.level(),
             Self::Kept { setting, .. } => setting.level(),

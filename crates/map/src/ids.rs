@@ -40,6 +40,7 @@ id! {
     PartitionId(u32), "partition {}"
 }
 id! {
-    /// A bucket. Counted from one, and never reused, even by a bucket of the same name.
+    /// A bucket. Counted from one, and never reused, even by a bucket of the same name. One bit says
+    /// whether it has [lanes](Self::lanes).
     BucketId(u64), "bucket {}"
 }

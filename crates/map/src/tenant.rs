@@ -22,12 +22,12 @@ pub struct Bucket {
     /// When it was created or last reopened. It takes no requests until this epoch is ratified, as
     /// in another history of the map its name could go to another bucket, or its removal go through.
     pub opened_at: Epoch,
-    /// Keys that share this many leading path segments share a partition. Zero spreads every key.
+    /// Keys that share this many leading path segments share a few partitions, their folder's
+    /// [lanes](BucketId::lanes). Zero spreads every key.
     ///
-    /// A listing within one group then asks one partition, and not every disk. Zero is the default,
-    /// as a large group would crowd its partition. Set it if keys fall into many small folders that
-    /// are listed often. The gain was not measured; `journal/scaling-out.md` notes what listings
-    /// cost without it.
+    /// A listing within one folder then asks at most 48 disks, and not every one. Zero is the default,
+    /// as a huge folder would crowd its lanes. Set it if keys fall into many folders that are listed
+    /// often. See `journal/lanes.md`.
     pub grouping_depth: u8,
     /// Since when it takes no writes, while somebody checks that it is empty and may be removed.
     pub closing: Option<Epoch>,

@@ -49,7 +49,7 @@ pub fn whole_of(map: &Map, piece: PartitionId) -> PartitionId {
 /// Which of `count` partitions has `key`, if that is of a kind which can be disputed.
 pub fn piece_of(map: &Map, count: u32, key: &[u8]) -> Option<PartitionId> {
     let key = Parsed::of(key).filter(|_| key::can_be_disputed(key))?;
-    map.partitioner().split_to(count).partition_of(key.bucket, key.group())
+    key.partition(map.partitioner().split_to(count))
 }
 
 /// Unlike `{:?}`, this leaves combining marks alone, so that the name can be copied into a command.

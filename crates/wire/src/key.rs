@@ -28,7 +28,7 @@ use std::num::NonZeroU32;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
-use cairn_map::{Bucket, BucketId, Epoch, Level, Map, PartitionId};
+use cairn_map::{Bucket, BucketId, Epoch, Level, Map, PartitionId, Partitioner};
 use cairn_store::{Attributes, BLOCK_BYTES, Birth, Key, Version};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -109,9 +109,17 @@ impl<'a> Parsed<'a> {
         (bucket.0 != 0).then_some(Self { bucket, depth, kind, name, tail })
     }
 
-    /// The bytes that choose its partition: the same for an object, its uploads and their parts.
-    pub fn group(&self) -> &'a [u8] {
-        folder(self.name, self.depth).unwrap_or(self.name)
+    /// The folder with whose other keys it shares a few partitions, if it has one.
+    pub fn folder(&self) -> Option<&'a [u8]> {
+        folder(self.name, self.depth)
+    }
+
+    /// It goes by the name alone, and so is the same for an object, its versions, uploads and parts.
+    pub fn partition(&self, partitioner: Partitioner) -> Option<PartitionId> {
+        match self.folder() {
+            Some(it) => partitioner.partition_in(self.bucket, it, &self.name[it.len()..]),
+            None => partitioner.partition_of(self.bucket, self.name),
+        }
     }
 
     /// Whether a value of it with that `version` is an object, or a version of one, that is disputed.
@@ -139,7 +147,13 @@ pub fn folder(name: &[u8], depth: u8) -> Option<&[u8]> {
 
 /// The partition of a replicated key.
 pub fn partition(map: &Map, key: &[u8]) -> Option<PartitionId> {
-    Parsed::of(key).and_then(|parsed| map.partition_of(parsed.bucket, parsed.group()))
+    Parsed::of(key)?.partition(map.partitioner())
+}
+
+/// The partition of each lane of the folder that `key` is in. `None` if it is in none.
+pub fn lanes(map: &Map, key: &[u8]) -> Option<Vec<PartitionId>> {
+    let key = Parsed::of(key)?;
+    Some(map.partitioner().lanes_of(key.bucket, key.folder()?).collect())
 }
 
 /// A key for a disk's own state, which is never replicated.
@@ -412,7 +426,8 @@ mod tests {
             assert_eq!(scrap_of(&scrap), Some((version.clone(), 9)));
             for key in [&null, &upload, &part, &version, &spare, &scrap] {
                 let parsed = Parsed::of(key).unwrap();
-                assert_eq!((parsed.name, parsed.group()), (name.as_bytes(), group.as_bytes()));
+                let shared = parsed.folder().unwrap_or(parsed.name);
+                assert_eq!((parsed.name, shared), (name.as_bytes(), group.as_bytes()));
             }
             assert_eq!(upload_of(&part), upload);
             assert!(parts_after(&upload, 0x2f2e).contains(&part));

@@ -298,8 +298,8 @@ pub enum Command {
     CreateBucket {
         /// Its name
         name: String,
-        /// Keep keys that share their first N path segments on the same three disks, so that listing
-        /// such a folder asks only those. No folder should fill much of a disk. It cannot be changed
+        /// Give this if folders are listed often: 1 for keys like ann/cat.jpg, 2 for users/ann/cat.jpg.
+        /// Listing such a folder then asks 48 disks at most, and not every one. It cannot be changed
         #[arg(long, value_name = "N", default_value_t = 0)]
         #[serde(default)]
         grouping_depth: u8,

@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use cairn_map::{Change, DiskId};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::stage::{Stage, body};
 use super::world::Fate;
@@ -90,19 +91,44 @@ async fn a_listing_fails_rather_than_leave_out_a_partition() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn listing_one_folder_of_a_grouped_bucket_asks_three_disks() {
-    let mut stage = spread().await;
+async fn a_folder_with_lanes_takes_at_most_48_calls_among_150_nodes_even_with_one_dead() {
+    const NODES: u32 = 150;
+    let seat = |partition: u32, nth: u32| {
+        (xxh3_64(&[partition, nth].map(u32::to_le_bytes).concat()) % 50) as u32 * 3 + nth + 1
+    };
+    let seats = (0..1024).map(|partition| [0, 1, 2].map(|nth| seat(partition, nth))).collect();
+    let config = crate::Config { memory_snapshots: false, ..Stage::config() };
+    let mut stage = Stage::with(NODES, seats, config).await;
     stage.client.create_bucket("grouped", 2, Default::default()).await.unwrap();
+    stage.announce().await;
     stage.bucket = stage.client.bucket("grouped").await.unwrap();
-    for name in (0..5).flat_map(|user| (0..4).map(move |photo| format!("users/{user}/{photo}"))) {
-        stage.put(&name, &body(0, 1)).await.unwrap();
+    let folders = [(3, 1000), (30, 100), (4, 1), (5, 20), (6, 20), (7, 20)];
+    for (user, photo) in folders.into_iter().flat_map(|(user, n)| (0..n).map(move |it| (user, it)))
+    {
+        stage.put(&format!("users/{user}/{photo}"), &body(0, 1)).await.unwrap();
     }
-    for (prefix, keys, disks) in [("users/3/", 4, 3), ("users/3", 4, 5), ("", 20, 5)] {
+    let list = async |prefix: String| {
+        stage.announce().await;
         stage.calls("").await;
-        let query = ListQuery { prefix: prefix.into(), limit: 100, ..Default::default() };
-        assert_eq!(list_all(&stage, query).await.unwrap().len(), keys);
-        assert_eq!(stage.calls("Scan").await.len(), disks);
+        let query = ListQuery { prefix, limit: 1000, ..Default::default() };
+        (list_all(&stage, query).await.unwrap().len(), stage.calls("").await)
+    };
+    let mut asked = Vec::new();
+    for (user, photos) in folders {
+        let (keys, calls) = list(format!("users/{user}/")).await;
+        assert!(keys == photos && (30..=48).contains(&calls.len()), "{keys} in {}", calls.len());
+        asked.extend(calls.into_iter().map(|(node, _)| node));
     }
+    let busiest = asked.iter().max_by_key(|&node| asked.iter().filter(|&it| it == node).count());
+    stage.down(&[*busiest.unwrap()]);
+    for (user, photos) in folders {
+        // Until its disk is on record as behind, each key of the last minutes is read singly, once.
+        list(format!("users/{user}/")).await;
+        let (keys, calls) = list(format!("users/{user}/")).await;
+        assert!(keys == photos && calls.len() <= 48, "{keys} in {}", calls.len());
+    }
+    let (keys, calls) = list("users/3".into()).await;
+    assert!(keys == 1100 && calls.len() >= NODES as usize);
 }
 
 #[tokio::test(start_paused = true)]
@@ -160,19 +186,26 @@ async fn a_grouped_bucket_on_many_unequal_disks_lists_just_as_a_plain_one() {
                 }
             }
         }
-        for delimiter in [None, Some("-"), Some("3")] {
+        for (prefix, delimiter) in [("", None), ("", Some("-")), ("", Some("3")), ("0/", Some("-"))]
+        {
             for (limit, of_versions) in [(17, false), (23, true), (150, false), (300, true)] {
                 stage.down(&[(stage.world.random() % 60) as u32]);
                 let delimiter = delimiter.map(String::from);
-                let (query, mut listings) =
-                    (ListQuery { delimiter, limit, ..Default::default() }, Vec::new());
+                let (query, mut listings) = (
+                    ListQuery { prefix: prefix.into(), delimiter, limit, ..Default::default() },
+                    Vec::new(),
+                );
                 for bucket in &twins {
                     stage.bucket = bucket.clone();
                     let lines = super::versions::list(&stage, query.clone(), of_versions).await;
                     let without_id = lines.into_iter().map(|(name, it)| (name, it.map(|it| it.1)));
                     listings.push(Vec::from_iter(without_id));
                 }
-                assert!(listings[0].len() > 50 && listings[0] == listings[1], "{phase}: {query:?}");
+                let least = if prefix.is_empty() { 50 } else { 3 };
+                assert!(
+                    listings[0].len() > least && listings[0] == listings[1],
+                    "{phase}: {query:?}"
+                );
             }
         }
         stage.down(&[]);

@@ -9,7 +9,7 @@ impl Map {
         require(self.lacks(entry), Refusal::AlreadySo)?;
         match *entry {
             CatalogEntry::Removed(id) if self.bucket(id).is_none() => {
-                self.last_bucket = self.last_bucket.max(id);
+                self.count_bucket(id);
                 self.removed_buckets.insert(id);
                 if self.has_rules_of(Format::V9) {
                     self.unsure_removals.insert(id);

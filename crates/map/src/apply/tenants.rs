@@ -9,7 +9,7 @@ use siphasher::sip::SipHasher13;
 use super::{Applied, require};
 use crate::format::Format;
 use crate::{
-    Bucket, BucketAccess, BucketId, BucketLock, CatalogEntry, Change, Epoch, Map, Privilege,
+    Bucket, BucketAccess, BucketId, BucketLock, CatalogEntry, Change, Epoch, Level, Map, Privilege,
     Refusal, Setting, Versioning,
 };
 
@@ -50,8 +50,11 @@ impl Map {
         // Another history of the map may have counted as far. The low half tells the two apart.
         let mut hasher = SipHasher13::new();
         hasher.write(&[&created_ms.to_le_bytes(), &[grouping_depth][..], name.as_bytes()].concat());
-        let count = (self.last_bucket.0 >> u32::BITS) + 1;
-        let id = BucketId(count << u32::BITS | hasher.finish() >> u32::BITS);
+        let count = (self.last_bucket.serial() >> u32::BITS) + 1;
+        let mut id = BucketId(count << u32::BITS | hasher.finish() >> u32::BITS);
+        if grouping_depth > 0 && self.active_level() >= Level::FOURTH {
+            id = id.with_lanes();
+        }
         let mut bucket = Bucket::new(id, name.into(), created_ms, grouping_depth, self.epoch);
         bucket.give(access.clone());
         self.add_bucket(bucket)?;
@@ -69,10 +72,15 @@ impl Map {
 
     pub(super) fn add_bucket(&mut self, bucket: Bucket) -> Applied {
         require(self.bucket_named(&bucket.name).is_none(), Refusal::BucketExists)?;
-        self.last_bucket = self.last_bucket.max(bucket.id);
+        self.count_bucket(bucket.id);
         self.bucket_names.insert(bucket.name.clone(), bucket.id);
         self.buckets.insert(bucket.id, Arc::new(bucket));
         Ok(())
+    }
+
+    /// No later bucket gets that id.
+    pub(super) fn count_bucket(&mut self, id: BucketId) {
+        self.last_bucket = std::cmp::max_by_key(self.last_bucket, id, |it| it.serial());
     }
 
     pub(super) fn close_bucket(&mut self, id: BucketId) -> Applied {

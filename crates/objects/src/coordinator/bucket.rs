@@ -59,7 +59,7 @@ impl Coordinator {
         Ok(self.confirmed_map().await?.buckets().cloned().collect())
     }
 
-    /// Creates a bucket. Keys that share `grouping_depth` path segments will share a partition.
+    /// Creates a bucket. Keys that share `grouping_depth` path segments will share a few partitions.
     pub async fn create_bucket(
         self: &Arc<Self>,
         name: &str,

@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_map::{Bucket, REPLICAS};
+use cairn_map::{Bucket, Map, PartitionId, REPLICAS};
 use cairn_store::Key;
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use super::alone;
 use super::attempts::{Access, Attempts};
 use super::get::undisputed;
-use super::quorum_scan::{QuorumScan, is_grouped, lengthen, page_limit};
+use super::quorum_scan::{QuorumScan, lanes_in, lengthen, page_limit};
 use crate::key::{self, HEAD_BYTES, Kind, Parsed};
 use crate::message::{Folding, Scan, VersionScan};
 use crate::policy::Share;
@@ -44,14 +44,41 @@ const CALL_BYTES: usize = 4096;
 pub struct Scope {
     pub range: Range<Key>,
     pub folding: Option<Folding>,
-    /// A key of the same bucket and, if `grouped`, of the partition in which all the keys lie.
+    /// A key of the same bucket.
     pub anchor: Key,
-    pub grouped: bool,
+    pub reach: Reach,
     pub possibly_stale: bool,
     /// Set while the versions of these keys are walked.
     pub versions: Option<VersionScan>,
     /// Which entries are shown, where `range` cannot leave out the others.
     pub filter: Option<Arc<Filter>>,
+}
+
+/// In which partitions the keys of a [`Scope`] lie.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    /// That of the anchor.
+    Partition,
+    /// The lanes of the anchor's folder.
+    Folder,
+    /// Any.
+    Cluster,
+}
+
+impl Reach {
+    fn of(bucket: &Bucket, prefix: &str) -> Self {
+        key::folder(prefix.as_bytes(), bucket.grouping_depth)
+            .map_or(Self::Cluster, |_| Self::Folder)
+    }
+
+    /// `None` stands for all. One that has several lanes is given for each.
+    pub(super) fn partitions(self, map: &Map, anchor: &[u8]) -> Option<Vec<PartitionId>> {
+        match self {
+            Self::Partition => Some(vec![key::partition(map, anchor)?]),
+            Self::Folder => key::lanes(map, anchor).filter(|it| !it.is_empty()),
+            Self::Cluster => None,
+        }
+    }
 }
 
 type Filter = dyn Fn(&Parsed) -> bool + Send + Sync;
@@ -97,7 +124,7 @@ impl Scope {
                 delimiter: Bytes::copy_from_slice(delimiter.as_bytes()),
             }),
             anchor: key::stored(bucket, &query.prefix)?,
-            grouped: key::folder(query.prefix.as_bytes(), bucket.grouping_depth).is_some(),
+            reach: Reach::of(bucket, &query.prefix),
             possibly_stale: query.possibly_stale,
             versions: None,
             filter: None,
@@ -111,7 +138,7 @@ impl Scope {
             range,
             folding: None,
             anchor,
-            grouped: true,
+            reach: Reach::Partition,
             possibly_stale: true,
             versions: None,
             filter: None,
@@ -178,24 +205,30 @@ impl Registers {
     /// The most memory that a listing of `limit` objects or uploads takes. The caller must bound
     /// how many run at once.
     pub fn listing_bytes(&self, bucket: &Bucket, prefix: &str, limit: usize) -> u64 {
-        let grouped = key::folder(prefix.as_bytes(), bucket.grouping_depth).is_some();
-        enumeration_bytes(limit, self.spread(grouped, bucket.grouping_depth > 0), MAX_KEY_BYTES)
+        let lanes = (bucket.grouping_depth > 0).then(|| bucket.id.lanes());
+        enumeration_bytes(limit, self.spread(Reach::of(bucket, prefix), lanes), MAX_KEY_BYTES)
     }
 
     /// The same for finding `limit` parts of an upload, whose key is `name_bytes` long.
     pub fn parts_listing_bytes(&self, name_bytes: usize, limit: usize) -> u64 {
-        enumeration_bytes(limit, self.spread(true, false), name_bytes.min(MAX_KEY_BYTES))
+        enumeration_bytes(limit, self.spread(Reach::Partition, None), name_bytes.min(MAX_KEY_BYTES))
     }
 
-    fn spread(&self, is_one_group: bool, has_groups: bool) -> Spread {
-        let disks = if is_one_group { REPLICAS } else { self.node.peek_map().disks().count() };
-        Spread { disks: disks.max(1), is_uneven: has_groups && disks > REPLICAS }
+    /// `lanes` is how many each folder has, if the bucket is grouped.
+    fn spread(&self, reach: Reach, lanes: Option<u8>) -> Spread {
+        let disks = match reach {
+            Reach::Partition => REPLICAS,
+            Reach::Folder => REPLICAS * usize::from(lanes.unwrap_or(1)),
+            Reach::Cluster => self.node.peek_map().disks().count().max(1),
+        };
+        Spread { disks, is_uneven: reach == Reach::Cluster && lanes.is_some() && disks > REPLICAS }
     }
 
     /// The batch after a round that fell short. That has met tombstones, and there may be many. A disk
     /// is asked for a few keys however small the batch, so with many disks it must grow at once.
     pub(super) fn longer_batch(&self, scope: &Scope, batch: usize) -> usize {
-        (batch.max(self.spread(scope.grouped, false).disks) * GROWTH).min(MAX_BATCH)
+        let spread = self.spread(scope.reach, lanes_in(&scope.anchor));
+        (batch.max(spread.disks) * GROWTH).min(MAX_BATCH)
     }
 
     /// Cuts `batch` down until it is the caller's own, or `share` has the memory for it.
@@ -207,7 +240,7 @@ impl Registers {
         share: &mut Share,
     ) -> usize {
         while batch > own {
-            let spread = self.spread(scope.grouped, is_grouped(&scope.anchor));
+            let spread = self.spread(scope.reach, lanes_in(&scope.anchor));
             let bytes = round_bytes(batch, spread, MAX_KEY_BYTES);
             if share.resize(bytes) <= self.long_rounds.limit() {
                 return batch;
@@ -286,8 +319,7 @@ impl Registers {
             let folding = scope.folding.clone().filter(|_| folds);
             let scan =
                 Scan { range: scope.range.clone(), limit, folding, versions: scope.versions };
-            let group = scope.grouped.then_some(&scope.anchor[..]);
-            match QuorumScan::take(self, group, scan, attempts.retries.deadline).await {
+            match QuorumScan::take(self, scope, scan, attempts.retries.deadline).await {
                 Ok(quorum_scan) => return Ok(quorum_scan),
                 Err(refusal) => attempts.retries.recover(refusal).await?,
             }

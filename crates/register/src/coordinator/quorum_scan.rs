@@ -14,6 +14,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 
 use super::confirm::{Witnesses, confirm, witnesses};
+use super::list::{Reach, Scope};
 use super::tally::{Holding, Tally};
 use crate::entry::counts;
 use crate::message::{Op, Page, Refusal, Reply, Scan, Target};
@@ -42,6 +43,8 @@ struct Pass {
     map: Arc<Map>,
     /// The only partitions concerned, if not all are.
     only: Option<BTreeSet<PartitionId>>,
+    /// How many keys each disk is asked for, if that is not the same for all.
+    limits: BTreeMap<DiskId, usize>,
     pages: BTreeMap<DiskId, Page>,
     alone: lone_members::Confirmed,
 }
@@ -56,22 +59,21 @@ pub(super) fn page_limit(limit: usize, disks: usize) -> usize {
     limit.min(limit * REPLICAS * 3 / 2 / disks + 8).min(Scan::MAX_ENTRIES)
 }
 
-/// Whether the bucket of `key` has a grouping depth.
-pub(super) fn is_grouped(key: &[u8]) -> bool {
-    key::depth_of(key) > 0
+/// How many lanes each folder has in the bucket of `key`, if that has a grouping depth.
+pub(super) fn lanes_in(key: &[u8]) -> Option<u8> {
+    Some(key::bucket_of(key).filter(|_| key::depth_of(key) > 0)?.lanes())
 }
 
 impl QuorumScan {
-    /// `scan.limit` is how many keys are wanted from all the disks together. `group` is a key
-    /// of the partition in which they all lie, if there is one.
+    /// `scan.limit` is how many keys are wanted from all the disks together.
     pub async fn take(
         coordinator: &Registers,
-        group: Option<&[u8]>,
+        scope: &Scope,
         mut scan: Scan,
         mut deadline: Instant,
     ) -> Result<Self, Refusal> {
         let (node, blocked) = (&coordinator.node, &coordinator.blocked_partition.0);
-        let suspect = blocked.lock().filter(|_| group.is_none());
+        let suspect = blocked.lock().filter(|_| scope.reach == Reach::Cluster);
         if let Some(id) = suspect {
             let (mut trial, limit) = (Pass::new(node.map(), Some([id].into())), 1);
             let began = node.now();
@@ -81,11 +83,14 @@ impl QuorumScan {
             deadline = deadline + (node.now() - began);
         }
         let map = node.map();
-        let only = group.and_then(|key| key::partition(&map, key)).map(|id| BTreeSet::from([id]));
-        let mut first = Pass::new(map, only);
-        let is_uneven = first.only.is_none() && is_grouped(&scan.range.start);
+        let lanes = scope.reach.partitions(&map, &scope.anchor);
+        let mut first = Pass::new(map, lanes.clone().map(BTreeSet::from_iter));
+        let is_uneven = lanes.is_none() && lanes_in(&scope.anchor).is_some();
         let wanted = if is_uneven { scan.limit } else { 0 };
-        scan.limit = page_limit(scan.limit, first.disks().len().max(1));
+        match lanes {
+            Some(lanes) => first.share_out(scan.limit, &lanes),
+            None => scan.limit = page_limit(scan.limit, first.disks().len().max(1)),
+        }
         if let Err(refusal) = first.ask(coordinator, &scan, wanted, deadline).await {
             if refusal == Refusal::Unreachable && first.only.is_none() {
                 *blocked.lock() = first.weakest_partition();
@@ -197,7 +202,19 @@ impl QuorumScan {
 
 impl Pass {
     fn new(map: Arc<Map>, only: Option<BTreeSet<PartitionId>>) -> Self {
-        Self { map, only, pages: BTreeMap::new(), alone: Default::default() }
+        let (limits, pages, alone) = Default::default();
+        Self { map, only, limits, pages, alone }
+    }
+
+    /// Gives each disk a share of `wanted` keys for each of the `lanes` that it has. With equal shares,
+    /// one that has two lanes would stop short, and all would be asked again.
+    fn share_out(&mut self, wanted: usize, lanes: &[PartitionId]) {
+        let share = page_limit(wanted, REPLICAS * lanes.len());
+        for disk in lanes.iter().filter_map(|&id| self.map.partition(id)).flat_map(|it| it.disks())
+        {
+            let limit = self.limits.entry(disk).or_default();
+            *limit = (*limit + share).min(wanted).min(Scan::MAX_ENTRIES);
+        }
     }
 
     fn concerns(&self, id: PartitionId) -> bool {
@@ -233,7 +250,8 @@ impl Pass {
         let request = |disk: &&Disk| {
             let well = disk.presence == Presence::Up
                 && !node.health.breaker(disk.id, Cost::Memory).is_tripped();
-            self.request((disk.id, well), disk.id, scan.clone())
+            let limit = self.limits.get(&disk.id).copied().unwrap_or(scan.limit);
+            self.request((disk.id, well), disk.id, Scan { limit, ..scan.clone() })
         };
         let (well, unwell): (Vec<_>, Vec<_>) =
             disks.iter().filter(|disk| !disk.is_lost()).map(request).partition(|it| it.tag.1);

@@ -10,7 +10,7 @@ use cairn_map::{DiskId, REPLICAS};
 use cairn_store::Key;
 use futures::StreamExt;
 
-use super::Pass;
+use super::{Pass, lanes_in};
 use crate::message::{Page, Reply, Scan, Skip, VersionScan};
 use crate::{Node, key};
 
@@ -70,7 +70,10 @@ impl Pass {
     /// Has the disks that stopped first go on, until about `wanted` keys are fully scanned. It ends at
     /// the first trouble, as the pages are sound at any length.
     pub async fn lengthen(&mut self, node: &Arc<Node>, scan: &Scan, wanted: usize) -> Option<()> {
-        let (mut count, mut room) = (FIRST_DISKS, wanted * ENTRIES_PER_KEY);
+        // The next keys are on the disks of one folder at the least, which may end at once.
+        let lanes = usize::from(lanes_in(&scan.range.start)?);
+        let mut count = FIRST_DISKS.max(2 * REPLICAS * lanes);
+        let mut room = wanted * ENTRIES_PER_KEY;
         let mut filled = None::<BTreeSet<DiskId>>;
         loop {
             let stops = self.pages.iter().filter_map(|(&id, page)| Some((Stop::of(page)?, id)));

@@ -4,10 +4,11 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use cairn_cluster::{Config, ListQuery, Upkeep};
+use cairn_map::Level;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{fail, sleep};
 use cairn_sim::cluster::machinery::{REGISTRY, dice, trace};
-use cairn_sim::cluster::{Layout, WINDOW_BYTES, World, ms, script, until};
+use cairn_sim::cluster::{Layout, WINDOW_BYTES, World, ms, script, until, until_nothing};
 use futures::future::{join, join_all};
 
 use crate::stage::campaign;
@@ -104,7 +105,7 @@ fn no_request_fails_while_three_nodes_become_twelve_and_the_partitions_double_tw
 }
 
 #[test]
-fn listing_a_users_folder_asks_three_disks_of_twenty_if_the_bucket_groups_it() {
+fn a_folder_that_was_grouped_before_lanes_stays_on_three_disks_of_twenty() {
     let scene = async |world: Rc<World>| {
         // A node's calls to its own disks do not cross the network.
         let outsider = world.add_machine(0);
@@ -114,6 +115,15 @@ fn listing_a_users_folder_asks_three_disks_of_twenty_if_the_bucket_groups_it() {
         for name in ["ann/2024/a", "ann/2025/b", "ann/c", "anna/d", "bob/e"] {
             client.put(name, 100).await.expect("nothing is wrong");
         }
+        for machine in &world.machines()[..10] {
+            machine.stop().await;
+            machine.install(Level::LATEST);
+            machine.start();
+            world.until_whole().await?;
+        }
+        let has_risen = async || matches!(world.raise_level(outsider.id).await, Some(Ok(_)));
+        until_nothing(async || (!has_risen().await).then(|| "the level stays".into())).await?;
+        world.until_whole().await?;
         sleep(ms(100)).await;
         let from = outsider.id;
         assert!(cairn_cluster::Frame::is_request_name("Scan"));
@@ -130,7 +140,7 @@ fn listing_a_users_folder_asks_three_disks_of_twenty_if_the_bucket_groups_it() {
         }
         Ok(())
     };
-    let summary =
-        campaign(2).run(|run| script(run, || layout(10, 1), scene).map(|passed| passed.counters));
+    let old = || Layout { first_level: Level::THIRD, ..layout(10, 1) };
+    let summary = campaign(2).run(|run| script(run, old, scene).map(|passed| passed.counters));
     summary.expect_no_violation();
 }

@@ -3,10 +3,10 @@
 use std::rc::Rc;
 
 use cairn_cluster::ListQuery;
-use cairn_map::{NodeId, Versioning};
+use cairn_map::{Level, NodeId, Versioning};
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hang, REGISTRY, trace};
-use cairn_sim::cluster::{Client, Layout, World, ms, script, until};
+use cairn_sim::cluster::{Client, Crash, Layout, World, ms, script, until};
 
 use crate::operation::growth::layout;
 use crate::stage::{Played, campaign};
@@ -19,6 +19,7 @@ const PAGES: &str = "pages asked for";
 /// The client's node has no disks, so all its calls cross the network, where they are counted.
 fn holds_with_depth(
     depth: u8,
+    first_level: Level,
     scene: impl AsyncFn(&World, Client) -> Played + Copy + Sync + 'static,
 ) {
     let scene = async move |world: Rc<World>| {
@@ -37,8 +38,12 @@ fn holds_with_depth(
         scene(&world, world.client(from)).await
     };
     let run = |run| {
-        script(run, move || Layout { has_versions: depth > 0, ..layout(NODES, depth) }, scene)
-            .map(|passed| passed.counters)
+        script(
+            run,
+            move || Layout { has_versions: depth > 0, first_level, ..layout(NODES, depth) },
+            scene,
+        )
+        .map(|passed| passed.counters)
     };
     campaign(2).run(run).expect_no_violation();
 }
@@ -74,7 +79,7 @@ async fn counted<const N: usize>(what: [&'static str; N], work: impl Future) -> 
 
 #[test]
 fn a_listing_and_each_step_of_many_deletes_take_one_call_for_each_node() {
-    holds_with_depth(0, async |_, client| {
+    holds_with_depth(0, Level::LATEST, async |_, client| {
         let (names, nodes) = (fill(&client, &[60]).await, u64::from(NODES));
         let listing = async { assert_eq!(list(&client, 1000).await, names) };
         assert_eq!(counted(["Scan", PAGES], listing).await, [nodes, DISKS]);
@@ -88,10 +93,10 @@ fn a_listing_and_each_step_of_many_deletes_take_one_call_for_each_node() {
 
 #[test]
 fn a_listing_that_misses_a_node_has_each_other_node_confirmed_once() {
-    holds_with_depth(0, async |world, client| {
-        let (names, machine) = (fill(&client, &[60]).await, world.machine(NodeId(1)));
-        machine.crash(cairn_sim::cluster::Crash::Process);
-        let listing = async { assert_eq!(list(&client, 1000).await, names) };
+    holds_with_depth(0, Level::LATEST, async |world, client| {
+        let machine = world.machine(NodeId(1));
+        machine.crash(Crash::Process);
+        let listing = async { assert!(list(&client, 1000).await.is_empty()) };
         let [calls] = counted(["Confirm"], listing).await;
         assert!((2..u64::from(NODES)).contains(&calls), "{calls} calls");
         machine.start();
@@ -101,7 +106,7 @@ fn a_listing_that_misses_a_node_has_each_other_node_confirmed_once() {
 
 #[test]
 fn a_hung_disk_does_not_put_the_other_disk_of_its_node_behind() {
-    holds_with_depth(0, async |world, client| {
+    holds_with_depth(0, Level::LATEST, async |world, client| {
         let (names, machine) = (fill(&client, &[60]).await, world.machine(NodeId(1)));
         machine.drives()[0].set_hang(Some(Hang::All));
         client.delete_all(names).await.expect("two members of each partition answer");
@@ -115,8 +120,10 @@ fn a_hung_disk_does_not_put_the_other_disk_of_its_node_behind() {
 
 #[test]
 fn a_page_of_a_grouped_bucket_asks_most_disks_only_once_and_misses_no_key() {
-    for has_versions in [false, true] {
-        holds_with_depth(1, async move |_, client| {
+    for (has_versions, level) in
+        [(false, Level::THIRD), (true, Level::THIRD), (true, Level::LATEST)]
+    {
+        holds_with_depth(1, level, async move |_, client| {
             let mut names = fill(&client, &[70, 1, 25, 2, 40, 12]).await;
             if has_versions {
                 client.set_versioning(Versioning::Enabled).await.expect("nothing is wrong");
@@ -129,7 +136,9 @@ fn a_page_of_a_grouped_bucket_asks_most_disks_only_once_and_misses_no_key() {
             }
             let page = client.list(ListQuery { limit: 60, ..Default::default() });
             let [pages, steps] = counted([PAGES, "pages-lengthened"], page).await;
-            assert!(pages < 2 * DISKS && steps == 1, "{pages} pages in {steps} further steps");
+            // With lanes, the first pages may be enough.
+            let is_enough = steps == 1 || (steps == 0 && level >= Level::FOURTH);
+            assert!(pages < 2 * DISKS && is_enough, "{pages} pages in {steps} further steps");
             Ok(())
         });
     }

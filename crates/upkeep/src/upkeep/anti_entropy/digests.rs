@@ -284,8 +284,7 @@ impl Table {
     }
 
     pub fn partition_of(&self, key: &[u8]) -> Option<PartitionId> {
-        let parsed = Parsed::of(key)?;
-        self.partitioner.partition_of(parsed.bucket, parsed.group())
+        Parsed::of(key)?.partition(self.partitioner)
     }
 
     /// Without the tombstones below `horizon`.
