@@ -182,11 +182,13 @@ pub enum Rule {
     BucketLocksFence,
     /// The versioning of a bucket with a lock is enabled, whatever is asked or recalled.
     LocksKeepVersioning,
+    /// A plain write that is sent again in a new epoch is born in that one.
+    ResentWritesAreBornAnew,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 86] = [
+    pub const ALL: [Self; 87] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -273,5 +275,6 @@ impl Rule {
         Self::RetentionByClusterTime,
         Self::BucketLocksFence,
         Self::LocksKeepVersioning,
+        Self::ResentWritesAreBornAnew,
     ];
 }

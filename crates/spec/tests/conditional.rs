@@ -20,6 +20,7 @@ fn the_promises_hold_in_every_state() {
         Bounds::new(&[Remove, Create], &[Fail, Seal, Seal]),
         Bounds::new(&[Replace, Replace, Sweep], &[]),
         Bounds::new(&[Replace, Delete, Get], &[Seal, Leave]),
+        Bounds::new(&[Put, Delete], &[Restart, Seal, Expire, Leave]),
         Bounds::new(&[Replace, Remove], &[ReplacePart, Restart, Seal]),
         Bounds::absent(&[Create, Vet], &[Fail, RestoreTwice, Seal]),
     ] {
@@ -85,6 +86,7 @@ fn every_rule_is_needed() {
         (Rule::Horizon, a_claim_that_is_finished_after_a_delete()),
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
+        (Rule::ResentWritesAreBornAnew, Bounds::new(&[Put, Replace], &[])),
         (Rule::RestoredWritesAreVetted, Bounds::new(&[Put, Replace, Vet], &[Fail, RestoreTwice])),
         (Rule::FailedPutsInEachEpoch, Bounds::new(&[Put, Replace], &[Fail, RestoreTwice, Restart])),
     ] {

@@ -67,6 +67,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::ConfirmedWithdrawals
         | Rule::FailedPutsFirst
         | Rule::RenewedReservations
+        | Rule::ResentWritesAreBornAnew
         | Rule::RestoredWritesAreVetted
         | Rule::FailedPutsInEachEpoch
         | Rule::ClaimedVoids => return None,

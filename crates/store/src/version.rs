@@ -20,7 +20,7 @@ pub struct Version {
     /// replaces and raises this one, so that no plain write can sort between the two.
     pub step: u64,
     /// When it was written, and whether it is disputed. For a plain write that is in `epoch`, unless it
-    /// is a delete that was sent again in a later one.
+    /// was sent again in a later one.
     pub born: Birth,
 }
 
@@ -47,8 +47,8 @@ impl Version {
         Self { born: if self.is_disputed() { born.disputed() } else { born }, ..self }
     }
 
-    /// Whether both are of one write. Whoever finishes an interrupted conditional write gives it
-    /// a new `born`.
+    /// Whether both are of one write. Whoever sends a write again, or finishes an interrupted
+    /// conditional one, gives it a new `born`.
     pub fn is_same_write(self, other: Self) -> bool {
         Self { born: other.born, ..self } == other
     }

@@ -30,7 +30,7 @@ impl Coordinator {
             chosen =
                 Box::pin(self.choose_version_as(key, Author::Plain, chosen.version.writer)).await?;
         }
-        // From here on the version never changes. Somebody may already have read it and seen it
+        // From here on only its birth may change. Somebody may already have read it and seen it
         // overwritten, and under a second version the value would come back.
         let Placement { id, version, dating, .. } = chosen;
         Sender::confirm()?;
@@ -42,7 +42,8 @@ impl Coordinator {
             self.admit_inline(key, body)?;
         }
         let register = key::register(key, id);
-        self.commit(&register, version, &content, size_bytes, Resend::of_plain_write(key)).await?;
+        let resend = Resend::of_plain_write(key);
+        let version = self.commit(&register, version, &content, size_bytes, resend).await?;
         Ok(ObjectInfo { version, size_bytes, attributes: dated, version_id: id })
     }
 }

@@ -138,6 +138,7 @@ impl Registers {
         let proposer = Proposer::begin(self, key, lock, None, None, &[]).await?;
         self.commit(&proposer.claim_key, proposer.ballot, &Content::Tombstone, 0, Resend::Freely)
             .await
+            .map(drop)
     }
 
     /// Whether the claim of `key` has been freed under the highest ballot that anybody has taken.
@@ -525,7 +526,7 @@ impl<'a> Proposer<'a> {
         let (key, version) = (key::register(self.key, id), self.with_birth_epoch(version));
         match self.coordinator.commit(&key, version, &content, claim.size_bytes, resend).await {
             Err(_) if self.coordinator.node.route(self.key)?.epoch != epoch => Ok(false),
-            committed => committed.map(|()| true),
+            committed => committed.map(|_| true),
         }
     }
 
@@ -546,6 +547,7 @@ impl<'a> Proposer<'a> {
         self.coordinator
             .commit(&self.claim_key, self.ballot, &content, claim.size_bytes, Resend::Freely)
             .await
+            .map(drop)
     }
 
     /// Ends the upload of a claim that has been carried out, and frees the claim.

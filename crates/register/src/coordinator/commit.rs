@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Epoch, Rule};
+use cairn_map::{Epoch, Level, Rule};
 use cairn_store::{Key, Version};
 
 use super::attempts::{Access, Attempts};
@@ -17,7 +17,7 @@ use crate::entry::holds;
 use crate::key::{self, Kind};
 use crate::message::{Content, Op, Refusal, Reply, Reservation, Response, Source};
 use crate::retry::Verdict;
-use crate::route::{JOINER, MAX_SEATS, Seat};
+use crate::route::{JOINER, MAX_SEATS, Route, Seat};
 use crate::{Error, Instant, Registers, Sender};
 
 /// Whether a commit is sent again when its partition changes epoch.
@@ -37,7 +37,8 @@ impl Resend {
 }
 
 impl Registers {
-    /// Done once `version`, or a higher one, may be acknowledged.
+    /// Done once `version`, or a higher one, may be acknowledged. Gives it as it was last
+    /// [sent](Self::as_sent).
     pub async fn commit(
         self: &Arc<Self>,
         key: &Key,
@@ -45,7 +46,7 @@ impl Registers {
         content: &Content,
         size_bytes: u64,
         mut resend: Resend,
-    ) -> Result<(), Error> {
+    ) -> Result<Version, Error> {
         if resend == Resend::OnceReserved && !self.node.peek_map().obeys(Rule::RenewedReservations)
         {
             resend = Resend::Freely;
@@ -77,6 +78,7 @@ impl Registers {
                 Resend::OnlyIn(epoch) if route.epoch != epoch => return Err(Error::Unavailable),
                 _ => {}
             }
+            let version = self.as_sent(version, resend, &route);
             let calls = Calls::new(&self.node, route);
             let slot = self.node.admission.commits.join_with(size_bytes, self.node.now());
             let mut commit = Commit {
@@ -95,7 +97,7 @@ impl Registers {
             match outcome {
                 Ok(()) => {
                     slot.served(self.node.now());
-                    return Ok(());
+                    return Ok(version);
                 }
                 Err(refusal) => {
                     slot.failed(self.node.now());
@@ -118,6 +120,19 @@ impl Registers {
                 }
             }
         }
+    }
+
+    /// A plain write is born in the epoch in which it is sent. So a conditional write that was born
+    /// later and sorts lower shows that it has failed, and not that it was sent again afterwards.
+    ///
+    /// One that has been sealed off stays as it is, and is refused: what replaced it may be forgotten.
+    fn as_sent(&self, version: Version, resend: Resend, route: &Route) -> Version {
+        let is_born_anew = resend == Resend::OnceReserved
+            && (route.seal.0..route.epoch.0).contains(&version.born_in())
+            // An earlier release cannot give a new birth to a body that it has committed.
+            && self.node.peek_map().active_level() >= Level::FOURTH
+            && [Rule::Seal, Rule::ResentWritesAreBornAnew].into_iter().all(|it| self.obeys(it));
+        if is_born_anew { version.reborn_in(route.epoch.0) } else { version }
     }
 }
 

@@ -12,7 +12,9 @@ impl Registers {
     /// Deletes what no client can write again, so it goes on even if the request's sender has left.
     pub async fn erase(self: &Arc<Self>, key: &Key) -> Result<(), Error> {
         let version = self.choose_version(key, Author::Plain).await?.version;
-        self.commit(key, version, &Content::Tombstone, 0, Resend::of_plain_write(key)).await
+        self.commit(key, version, &Content::Tombstone, 0, Resend::of_plain_write(key))
+            .await
+            .map(drop)
     }
 
     /// Deletes `reviewed` and nothing from `spared` on, however late the delete arrives.
@@ -30,6 +32,6 @@ impl Registers {
         let fits = |it: &Version| reviewed < *it && spared.is_none_or(|spared| *it < spared);
         let above = [reviewed, next_step(reviewed)].map(|it| Version { born, ..it });
         let version = above.into_iter().find(fits).ok_or(Error::Conflict)?;
-        self.commit(key, version, &Content::Tombstone, 0, Resend::Freely).await
+        self.commit(key, version, &Content::Tombstone, 0, Resend::Freely).await.map(drop)
     }
 }

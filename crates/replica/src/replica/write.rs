@@ -151,8 +151,11 @@ impl Handler<'_> {
             }
             Source::Streamed(lease) => {
                 // The upload is given up only once admitted: a refused commit will be sent again.
-                let commit = |_: &Handle| Some(self.take_upload(lease)?.commit(header));
-                self.write(&key, version, commit).await
+                let commit = |_: &Handle| Some(self.take_upload(lease)?.commit(header.clone()));
+                match self.write(&key, version, commit).await {
+                    Err(Refusal::Missing) => Box::pin(self.give_new_birth(header)).await,
+                    response => response,
+                }
             }
             Source::Parts(upload, parts) => Box::pin(self.link_parts(header, &upload, parts)).await,
             Source::Shared(other) => {
@@ -175,6 +178,15 @@ impl Handler<'_> {
             Err(Refusal::Missing) if holds(self.stat(&key).await?, version) => Ok(Reply::Done),
             response => response,
         }
+    }
+
+    /// Writes `header` with the body that this disk has from an earlier commit of the same write.
+    async fn give_new_birth(&self, header: Header) -> Response {
+        let (key, version) = (header.key.clone(), header.version);
+        let held = self.stat(&key).await?.filter(|it| !it.is_damaged()).map(|it| it.version);
+        let earlier = held.filter(|&it| it < version && it.is_same_write(version));
+        let body = vec![(key.clone(), earlier.ok_or(Refusal::Missing)?)];
+        self.write(&key, version, |store| Some(store.link_when_full(header, body))).await
     }
 
     /// Frees the room of what a write replaces, and offers the new value to the cache.

@@ -142,10 +142,17 @@ impl World {
                     flushed if client.failed || flushed.count_ones() < 2 => {
                         Phase::Write(record, sent_in, flushed)
                     }
-                    _ => self.end(at, record.value),
+                    _ => {
+                        self.acknowledged = self.acknowledged.max(Some(record));
+                        self.end(at, record.value)
+                    }
                 }
             }
-            (Phase::Write(record, sent_in, _), 0) if sent_in < self.epoch && !client.failed => {
+            (Phase::Write(mut record, sent_in, _), 0) if sent_in < self.epoch && !client.failed => {
+                (record.order.0 >= self.seal).then_some(())?;
+                if self.obeys(Rule::ResentWritesAreBornAnew) {
+                    record.born = self.epoch;
+                }
                 match self.obeys(Rule::RenewedReservations) {
                     true => self.reserve(record),
                     false => Phase::Write(record, self.epoch, 0),

@@ -117,6 +117,8 @@ pub struct World {
     backup: Option<(Members, Record)>,
     /// The same once that is restored. The member answers nothing until it has vetted the write.
     pub(super) unvetted: Option<(Members, Record)>,
+    /// The highest plain write that has been acknowledged.
+    pub(super) acknowledged: Option<Record>,
     /// A chosen claim could not be committed.
     pub(super) stuck: bool,
     faults: Vec<Fault>,
@@ -145,6 +147,7 @@ impl World {
             register: Register::new(value_of(held)),
             backup: None,
             unvetted: None,
+            acknowledged: None,
             stuck: false,
             faults: bounds.faults.clone(),
             omitted: bounds.omitted,
@@ -152,9 +155,13 @@ impl World {
     }
 
     /// The requests so far are strictly linearizable, and any get that ran now would keep them so.
+    /// Nor would a disk that was left alone with an acknowledged write take that for a failed one.
     pub(super) fn keeps_promises(&self) -> bool {
         let mut pairs = PAIRS.into_iter().filter(|&pair| self.answer(pair));
-        !self.stuck && pairs.all(|pair| self.register.allows(value_of(self.newest(pair))))
+        let looks_failed = self.acknowledged.is_some_and(|it| self.has_passed_over(ALL, it));
+        !self.stuck
+            && !looks_failed
+            && pairs.all(|pair| self.register.allows(value_of(self.newest(pair))))
     }
 
     fn answer(&self, members: Members) -> bool {

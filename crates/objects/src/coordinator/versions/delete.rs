@@ -63,8 +63,9 @@ impl Coordinator {
             return Ok(None);
         }
         Sender::confirm()?;
-        self.commit(null, version, &Content::Tombstone, 0, Resend::of_plain_write(null)).await?;
-        Ok(Some(version))
+        self.commit(null, version, &Content::Tombstone, 0, Resend::of_plain_write(null))
+            .await
+            .map(Some)
     }
 
     async fn remove(

@@ -113,7 +113,7 @@ impl Proposer<'_> {
         let content = Content::Object { attributes, metadata, body: Source::Nothing };
         let notice = dispute_notice(&self.coordinator.node.map(), &upload);
         tracing::warn!(path = "upload-disputed", "{notice}");
-        self.coordinator.commit(&upload, version, &content, 0, Resend::Freely).await
+        self.coordinator.commit(&upload, version, &content, 0, Resend::Freely).await.map(drop)
     }
 
     /// Comes before the claim that ends an upload whose `record` is disputed. Its completion has then
@@ -140,7 +140,7 @@ impl Proposer<'_> {
         // What the key holds may be that commit.
         let version = Veto::sparing(Version { epoch, ..self.ballot }, held.unwrap_or_default());
         let veto = key::upload_for(key, veto);
-        coordinator.commit(&veto, version, &Content::Tombstone, 0, Resend::Freely).await
+        coordinator.commit(&veto, version, &Content::Tombstone, 0, Resend::Freely).await.map(drop)
     }
 
     /// What has become of the version with an id that the completion with this `veto` has added.
@@ -176,7 +176,10 @@ impl Proposer<'_> {
     pub async fn veto(&self, claim: &Claim) -> Result<(), Error> {
         let replaces = claim.ends.and_then(|it| it.replaces).filter(|_| claim.write.is_none());
         let Some(veto) = replaces.map(|it| it.veto_key(self.key)) else { return Ok(()) };
-        self.coordinator.commit(&veto, self.ballot, &Content::Tombstone, 0, Resend::Freely).await
+        self.coordinator
+            .commit(&veto, self.ballot, &Content::Tombstone, 0, Resend::Freely)
+            .await
+            .map(drop)
     }
 }
 

@@ -2,16 +2,25 @@
 
 use cairn_cluster::Operation;
 use cairn_disk::Image;
-use cairn_map::Change;
 use cairn_map::registry::State;
+use cairn_map::{Change, Epoch};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Excuse, until};
 
 use super::failed_puts::{back_up_folders, forget_every_map_since, put_conditionally};
 use super::*;
+use crate::hand_over::handing_over::version_at;
 use crate::oracle::excuses::undo;
 use crate::oracle::planted_faults::erase;
+
+/// Gives the epoch that it has ended.
+async fn fence(stage: &Stage) -> Epoch {
+    let epoch = stage.map().members(PARTITION).expect("it exists").epoch;
+    let fence = Change::Fence { partition: PARTITION, epoch };
+    stage.machine(READER).perform(async |host| host.node().propose(fence).await.is_ok()).await;
+    epoch
+}
 
 /// A put is fenced off, sent again, and acknowledged by A and C. B misses it. If it `is_overtaken`, a
 /// conditional put comes in between.
@@ -23,9 +32,7 @@ async fn send_a_put_again(stage: &Stage, is_overtaken: bool) -> Result<Value, Vi
     if is_overtaken {
         put_conditionally(stage).await.ok();
     } else {
-        let epoch = stage.map().members(PARTITION).expect("it exists").epoch;
-        let fence = Change::Fence { partition: PARTITION, epoch };
-        stage.machine(READER).perform(async |host| host.node().propose(fence).await.is_ok()).await;
+        fence(stage).await;
     }
     sleep(ms(100)).await;
     stall.release();
@@ -67,14 +74,12 @@ fn a_put_that_was_sent_again_survives_on_one_disk() {
 }
 
 #[test]
-#[should_panic(expected = "all say: an acknowledged put is lost")]
-fn known_issue_a_restored_disk_drops_a_put_that_was_sent_again_after_a_conditional_one() {
+fn a_restored_disk_keeps_a_put_that_was_sent_again_after_a_conditional_one() {
     holds_with(with_versions, async |stage| keep_it_on_one_disk(stage, true, false).await);
 }
 
 #[test]
-#[should_panic(expected = "has no mark, and lacks")]
-fn known_issue_a_rebuild_drops_a_put_that_was_sent_again_after_a_conditional_one() {
+fn a_rebuild_keeps_a_put_that_was_sent_again_after_a_conditional_one() {
     holds_with(with_versions, async |stage| keep_it_on_one_disk(stage, true, true).await);
 }
 
@@ -129,6 +134,26 @@ fn but_to_drop_one_that_came_back_and_was_read_before_the_claim_is_caught() {
     let summary = play(with_versions, enabled(scene));
     let is_it = |(_, Violation(it)): &&(u64, Violation)| it.contains("which the members lack");
     assert!(summary.violations.iter().filter(is_it).count() as u64 * 2 > summary.runs, "{summary}");
+}
+
+/// A and B have used up the streamed body when they are sent the commit again, and C is silent.
+#[test]
+fn a_streamed_put_is_born_anew_where_its_first_commit_has_landed() {
+    holds(async |stage| {
+        let _silent = stage.hold(WRITER, [C], "");
+        let mark = stage.hold_change(WRITER, "MarkBehind");
+        let put = stage.client(WRITER).put(KEY, 3 * stage.layout.config.window_bytes);
+        stage.until_caught(&mark, 1).await?;
+        let first = version_at(&stage, A);
+        let epoch = fence(&stage).await;
+        mark.release();
+        let value = put.await.expect("two members have the body");
+        for held in [A, B].map(|node| version_at(&stage, node)) {
+            assert!(held.is_same_write(first) && held.born_in() > epoch.0, "{held:?}");
+        }
+        assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
+        Ok(())
+    });
 }
 
 const E: NodeId = NodeId(7);
