@@ -73,7 +73,7 @@ So it costs a scan or two at each member for each name that differs, and nothing
 **A wrong guess:** that rounds and hand-overs make all copies. In a doubt two members vote, and a get's read repair gave the claim to a restored third. So in a doubt a restored member is vetted before it shows.
 
 **With no versions** the put and the conditional write share a register, and to dispute the put would erase the other. So the suspect drops its put, as a hand-over does outside a doubt.
-As there, a put that was sent again after the conditional write, acknowledged, and then lost by all disks but one, looks the same, [and is lost](bugs/a-put-that-was-sent-again-looks-failed.md).
+As there, a put that was sent again after the conditional write, acknowledged, and then lost by all disks but one, looked the same and was lost, [until such a put was born anew](bugs/a-put-that-was-sent-again-looks-failed.md).
 
 **The oracle** changed in two places. `DisputedFailedPut` now covers a doubt too, and an acknowledged version that at most one member had at the time. And a member's version may go back from a write that a later conditional one
 has passed over, after a restore or a rebuild. The check of last copies still judges that drop. `crates/spec` models neither a doubt nor a rebuild beside conditional writes.

@@ -6,7 +6,7 @@ The verdicts rest on reading, but for the scenes that are named. The oracle was 
 ## Gaps that had only been read
 
 All three are real. [A late image undid a put](bugs/a-backup-of-0-1-0-diverges.md#a-fix-that-was-unsafe), so a backup of 0.1.0 again needs an operator's word.
-[A put that was sent again](bugs/a-put-that-was-sent-again-looks-failed.md) and [a claim that comes last](bugs/a-failed-put-comes-before-the-claim.md) are open.
+[A put that was sent again](bugs/a-put-that-was-sent-again-looks-failed.md) and [a claim that comes last](bugs/a-failed-put-comes-before-the-claim.md) were left open.
 
 The last of these shows that an older excuse hides a wrong answer. Limit 3 lets a write lapse for good once two machines have gone back with the registry, even if a former disk then hands it over. It should bind again from there.
 

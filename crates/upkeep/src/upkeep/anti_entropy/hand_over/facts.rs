@@ -285,7 +285,7 @@ impl HandOver<'_> {
     }
 
     /// The same for a value that `seats` lack, where neither votes nor marks show that they would have
-    /// it. It has probably failed. But it may have been sent again after that claim, and acknowledged by
+    /// it. It has probably failed. But that claim may have seen it, and it may have been acknowledged by
     /// members that have lost it. So it is neither dropped nor served, but disputed.
     ///
     /// While a doubt is only due, a member leaves that to the [rounds](crate::upkeep::anti_entropy::passed_over).
