@@ -20,12 +20,20 @@ fn the_promises_hold_in_every_state() {
         Bounds::new(&[Remove, Create], &[Fail, Seal, Seal]),
         Bounds::new(&[Replace, Replace, Sweep], &[]),
         Bounds::new(&[Replace, Delete, Get], &[Seal, Leave]),
-        Bounds::new(&[Put, Delete], &[Restart, Seal, Expire, Leave]),
         Bounds::new(&[Replace, Remove], &[ReplacePart, Restart, Seal]),
         Bounds::absent(&[Create, Vet], &[Fail, RestoreTwice, Seal]),
     ] {
         expect_no_fault(&bounds);
     }
+}
+
+#[test]
+fn a_put_that_is_born_anew_neither_looks_failed_nor_outlives_its_delete() {
+    let overtaken = Bounds::new(&[Put, Replace], &[]);
+    expect_no_fault(&overtaken);
+    let omitted = Some(Rule::ResentWritesAreBornAnew);
+    assert_ne!(Bounds { omitted, ..overtaken }.search(1).1, None);
+    expect_no_fault(&Bounds::new(&[Put, Delete], &[Restart, Seal, Expire, Leave]));
 }
 
 #[test]
@@ -86,7 +94,6 @@ fn every_rule_is_needed() {
         (Rule::Horizon, a_claim_that_is_finished_after_a_delete()),
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
-        (Rule::ResentWritesAreBornAnew, Bounds::new(&[Put, Replace], &[])),
         (Rule::RestoredWritesAreVetted, Bounds::new(&[Put, Replace, Vet], &[Fail, RestoreTwice])),
         (Rule::FailedPutsInEachEpoch, Bounds::new(&[Put, Replace], &[Fail, RestoreTwice, Restart])),
     ] {
