@@ -182,6 +182,11 @@ pub struct Opened {
     pub flush_count: u64,
     /// How it had stopped.
     pub tail: Tail,
+    /// How many extents it has on flash, if it has a flash area.
+    pub flash_extents: u32,
+    /// It has lost a flash area, and with it perhaps writes that it had acknowledged. Every opening
+    /// says so until [`Handle::forget_going_back`](crate::Handle::forget_going_back).
+    pub gone_back: bool,
 }
 
 /// How far the end of the log can be trusted.
@@ -271,6 +276,11 @@ pub enum OpenError {
     /// The device failed.
     #[error("the disk has failed ({0}); {advice}", advice = .0.advice())]
     Io(IoError),
+    /// Its latest writes are in a flash area that it cannot use. This says why not.
+    #[error(
+        "the disk's latest writes are in a flash area that {0}; bring that back, or give it up"
+    )]
+    Flash(String),
 }
 
 /// Whether a read waits for earlier writes to its key. Either way it shows only what is durable.

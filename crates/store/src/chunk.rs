@@ -47,7 +47,7 @@ impl Chunk {
     /// Whether a pointer that was read from disk can be followed.
     pub fn is_plausible(&self, geometry: &Geometry) -> bool {
         let most = geometry.chunk_footprint();
-        geometry.has(self.place.extent)
+        geometry.may_log_in(self.place.extent)
             && self.body_bytes <= geometry.chunk_bytes()
             && (self.trailer_bytes == 0 || (CHECKSUM_BYTES..=most).contains(&self.trailer_bytes))
             && (1..=most).contains(&self.footprint(geometry))

@@ -55,11 +55,30 @@ pub enum Edge {
     /// A hole from before this opening is used after the first checkpoint, and then a whole pass
     /// over the index.
     SurveyBeforeReuse,
+    /// A write to flash counts as durable after a flush of the flash, and not of the platter.
+    FlashFlushBeforeUse,
+    /// What recovery read on flash is durable before anything is written on the strength of it.
+    FlashRecoveryBeforeWrite,
+    /// The label of a flash area is durable before the superblock that names it.
+    LabelBeforeSuperblock,
+    /// The log takes extents of a flash area after a superblock that names it.
+    SuperblockBeforeFlash,
+    /// While there is a flash area, an extent of the platter is reset after a superblock that covers
+    /// the records which emptied it. So the platter alone is always a whole disk, if an older one.
+    CoverBeforeReset,
+    /// The same for a piece.
+    CoverBeforePieceReset,
+    /// The same for an extent that a recovered log has emptied.
+    CoverBeforeReplayedReset,
+    /// That flash was lost is durable before the disk serves, or takes a new area.
+    LossBeforeService,
+    /// And by then the entries that pointed there say that their objects are lost.
+    WriteOffBeforeService,
 }
 
 impl Edge {
     /// Every kind.
-    pub const ALL: [Self; 23] = [
+    pub const ALL: [Self; 32] = [
         Self::BatchBeforeBatch,
         Self::BatchBeforeAcknowledgement,
         Self::BatchBeforeSight,
@@ -83,5 +102,14 @@ impl Edge {
         Self::PieceBeforeReuse,
         Self::ReadBeforePieceReset,
         Self::SurveyBeforeReuse,
+        Self::FlashFlushBeforeUse,
+        Self::FlashRecoveryBeforeWrite,
+        Self::LabelBeforeSuperblock,
+        Self::SuperblockBeforeFlash,
+        Self::CoverBeforeReset,
+        Self::CoverBeforePieceReset,
+        Self::CoverBeforeReplayedReset,
+        Self::LossBeforeService,
+        Self::WriteOffBeforeService,
     ];
 }

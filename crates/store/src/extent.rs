@@ -57,6 +57,11 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// Whether it was taken into use in this opening.
+    pub fn is_new(&self) -> bool {
+        self.given_bytes.is_some()
+    }
+
     /// What garbage collection would have to move.
     pub fn needed_bytes(&self) -> u64 {
         self.usage.live_bytes.saturating_add(self.held_bytes).saturating_sub(self.shared_bytes)
@@ -66,7 +71,16 @@ impl Extent {
 /// The table of all extents.
 pub struct Extents {
     table: Vec<Extent>,
+    /// Those of the disk itself. No reserve and no capacity counts on flash.
     free: BTreeSet<ExtentId>,
+    /// So many of them do not count as free: the log needs them if it has to do without flash.
+    kept_for_log: u32,
+    /// This one and all after it are on flash.
+    pub first_flash: ExtentId,
+    /// The log may take so many of those, from the first on. Nothing else takes any.
+    pub open_flash: u32,
+    /// How often it has found none of them free.
+    pub spills: u64,
     /// The middle of the band, if there is one. Otherwise the lowest free extent is handed out,
     /// which keeps a sparse file small.
     pub band: Option<ExtentId>,
@@ -80,6 +94,7 @@ pub struct Extents {
     pub sharing: Sharing,
     /// All that has ever been released, so that it can be told whether anything has changed.
     pub released_bytes: u64,
+    /// Not counting flash.
     pub resetting: u32,
     /// Closed extents that never held much, as their batches were mostly padding and records.
     pub padded: BTreeSet<ExtentId>,
@@ -91,15 +106,19 @@ pub struct Extents {
 
 impl Extents {
     /// Extents with anything live are closed, and the rest are free until they are claimed.
-    pub fn new(usages: &[Usage]) -> Self {
+    pub fn new(usages: &[Usage], geometry: &Geometry) -> Self {
         let role = |usage: &Usage| if usage.live_bytes > 0 { Role::Closed } else { Role::Free };
         let table: Vec<_> = usages
             .iter()
             .map(|usage| Extent { role: role(usage), usage: *usage, ..Extent::default() })
             .collect();
-        let ids = (0..).map(ExtentId);
+        let ids = (0..geometry.extents()).map(ExtentId);
         Self {
             free: ids.zip(&table).filter(|(_, e)| e.role == Role::Free).map(|(id, _)| id).collect(),
+            kept_for_log: 0,
+            first_flash: ExtentId(geometry.extents()),
+            open_flash: 0,
+            spills: 0,
             table,
             suspects: Vec::new(),
             clock: usages.iter().map(|usage| usage.born).max().unwrap_or(0),
@@ -122,12 +141,40 @@ impl Extents {
     }
 
     pub fn free_count(&self) -> u32 {
-        self.free.len() as u32
+        (self.free.len() as u32).saturating_sub(self.kept_for_log)
+    }
+
+    pub fn is_flash(&self, id: ExtentId) -> bool {
+        id >= self.first_flash
+    }
+
+    /// Those on flash.
+    pub fn flash(&self) -> impl Iterator<Item = (ExtentId, &Extent)> {
+        (self.first_flash.0..).map(ExtentId).zip(&self.table[self.first_flash.0 as usize..])
+    }
+
+    /// Those of them that the log could take now.
+    pub fn free_flash(&self) -> impl Iterator<Item = ExtentId> {
+        let open = self.flash().take(self.open_flash as usize);
+        open.filter(|(_, extent)| extent.role == Role::Free).map(|(id, _)| id)
+    }
+
+    /// Adds the numbers that `geometry` has gained.
+    pub fn grow(&mut self, geometry: &Geometry) {
+        self.table.resize_with(geometry.all_extents() as usize, Extent::default);
+    }
+
+    /// The log now holds these extents. For each that is on flash, a free one is kept.
+    pub fn keep_for_log(&mut self, held: [ExtentId; 3]) {
+        self.kept_for_log = held.into_iter().filter(|id| self.is_flash(*id)).count() as u32;
     }
 
     /// Takes a free extent into use.
     pub fn allocate(&mut self, role: Role) -> Option<ExtentId> {
-        let id = self.choose(role)?;
+        let prefers_flash = role == Role::Log && self.open_flash > 0;
+        let on_flash = prefers_flash.then(|| self.free_flash().next()).flatten();
+        let id = on_flash.or_else(|| self.choose(role))?;
+        self.spills += u64::from(prefers_flash && on_flash.is_none());
         self.clock += u64::from(role == Role::Log);
         self.claim(id, role);
         self.get_mut(id).given_bytes = Some(0);
@@ -199,7 +246,7 @@ impl Extents {
     /// Notes a closed extent of the log as padded, if it was given less than `least_bytes`.
     pub fn weigh(&mut self, id: ExtentId, least_bytes: u64) {
         let Extent { given_bytes, held_bytes, .. } = self[id];
-        if given_bytes.is_some_and(|bytes| bytes + held_bytes < least_bytes) {
+        if !self.is_flash(id) && given_bytes.is_some_and(|bytes| bytes + held_bytes < least_bytes) {
             self.padded.insert(id);
         }
     }
@@ -281,15 +328,17 @@ impl Extents {
 
     pub fn begin_reset(&mut self, id: ExtentId) {
         self.get_mut(id).role = Role::Resetting;
-        self.resetting += 1;
+        self.resetting += u32::from(!self.is_flash(id));
         self.padded.remove(&id);
         self.unsurveyed.remove(&id);
     }
 
     pub fn end_reset(&mut self, id: ExtentId) {
         self.get_mut(id).role = Role::Free;
-        self.resetting -= 1;
-        self.free.insert(id);
+        if !self.is_flash(id) {
+            self.resetting -= 1;
+            self.free.insert(id);
+        }
     }
 
     fn suspect(&mut self, id: ExtentId) {

@@ -1,5 +1,6 @@
 //! How a disk is cut up, and the sizes that follow from that.
 
+use cairn_disk::FLASH_OFFSET;
 use serde::{Deserialize, Serialize};
 
 use crate::block::CHECKSUM_BYTES;
@@ -20,6 +21,11 @@ pub const FIRST_EXTENT_OFFSET: u64 = 2 * AREA_BYTES as u64;
 /// What of a disk is not extents.
 pub const OVERHEAD_BYTES: u64 = FIRST_EXTENT_OFFSET + AREA_BYTES as u64;
 
+/// A smaller flash area is not used: the log always holds three extents, and one is being emptied.
+pub const LEAST_FLASH_EXTENTS: u32 = 5;
+/// Of a larger one, only so many are.
+pub const MOST_FLASH_EXTENTS: u32 = 64;
+
 /// How a disk is cut up. Fixed when it is formatted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Geometry {
@@ -31,6 +37,10 @@ pub struct Geometry {
     pub sector_bytes: u32,
     /// The unit of checksumming.
     pub block_bytes: u32,
+    /// So many numbers, after those of the disk's own extents, are for extents on flash. A disk is
+    /// formatted with none. They never get fewer, as old runs of the index may still name them.
+    #[serde(skip)]
+    pub flash_extents: u32,
 }
 
 impl Geometry {
@@ -45,6 +55,7 @@ impl Geometry {
             extent_bytes: extent_bytes.unwrap_or(1 << fitting.ilog2()),
             sector_bytes: 4 * KIB,
             block_bytes: BLOCK_BYTES as u32,
+            flash_extents: 0,
         }
     }
 
@@ -56,12 +67,13 @@ impl Geometry {
             extent_bytes,
             sector_bytes: 512,
             block_bytes: 512,
+            flash_extents: 0,
         }
     }
 
     /// Says why these sizes cannot work on a device of `device_bytes`, if they cannot.
     pub fn check(&self, device_bytes: u64) -> Result<(), OpenError> {
-        let Self { disk_bytes, extent_bytes, sector_bytes, block_bytes } = *self;
+        let Self { disk_bytes, extent_bytes, sector_bytes, block_bytes, .. } = *self;
         let problem = if !matches!(sector_bytes, 512 | 1024 | 2048 | 4096) {
             format!("sectors of {sector_bytes} bytes are not supported; use 512 to 4096")
         } else if !(64..=BLOCK_BYTES as u32).contains(&block_bytes) {
@@ -103,7 +115,7 @@ impl Geometry {
         self.disk_bytes.saturating_sub(OVERHEAD_BYTES) / u64::from(self.extent_bytes)
     }
 
-    /// How many extents there are.
+    /// How many extents there are, without any on flash.
     pub fn extents(&self) -> u32 {
         self.whole_extents() as u32
     }
@@ -112,10 +124,38 @@ impl Geometry {
         extent.0 < self.extents()
     }
 
-    pub(crate) fn device_offset(&self, place: Place) -> u64 {
-        FIRST_EXTENT_OFFSET
-            + u64::from(place.extent.0) * u64::from(self.extent_bytes)
-            + u64::from(place.offset)
+    /// How many extents a flash area of `bytes` has for this disk, or 0 if they would be too few.
+    pub fn flash_extents_in(&self, bytes: u64) -> u32 {
+        let extents = bytes.saturating_sub(self.flash_area_bytes(0)) / u64::from(self.extent_bytes);
+        let extents = extents.min(MOST_FLASH_EXTENTS.into()) as u32;
+        if extents < LEAST_FLASH_EXTENTS { 0 } else { extents }
+    }
+
+    /// The size of a flash area with so many `extents`, and its label.
+    pub fn flash_area_bytes(&self, extents: u32) -> u64 {
+        2 * AREA_BYTES as u64 + u64::from(extents) * u64::from(self.extent_bytes)
+    }
+
+    /// How many extents have a number.
+    pub(crate) fn all_extents(&self) -> u32 {
+        self.extents() + self.flash_extents
+    }
+
+    pub(crate) fn is_flash(&self, extent: ExtentId) -> bool {
+        self.flash_extents > 0 && (self.extents()..self.all_extents()).contains(&extent.0)
+    }
+
+    /// Whether the log, and so a chunk, can lie in `extent`.
+    pub(crate) fn may_log_in(&self, extent: ExtentId) -> bool {
+        extent.0 < self.all_extents()
+    }
+
+    pub(crate) fn device_offset(&self, Place { extent, offset }: Place) -> u64 {
+        let (start, nth) = match self.is_flash(extent) {
+            true => (FLASH_OFFSET + AREA_BYTES as u64, extent.0 - self.extents()),
+            false => (FIRST_EXTENT_OFFSET, extent.0),
+        };
+        start + u64::from(nth) * u64::from(self.extent_bytes) + u64::from(offset)
     }
 
     pub(crate) fn round_up(&self, bytes: u32) -> u32 {
@@ -124,9 +164,11 @@ impl Geometry {
 
     /// Whether writing can go on from `place`, in an extent with `room_bytes` of room.
     pub(crate) fn is_boundary(&self, place: Place, room_bytes: u32) -> bool {
-        self.has(place.extent)
-            && place.offset <= room_bytes
-            && place.offset.is_multiple_of(self.sector_bytes)
+        self.has(place.extent) && self.is_sector_within(place, room_bytes)
+    }
+
+    pub(crate) fn is_sector_within(&self, place: Place, room_bytes: u32) -> bool {
+        place.offset <= room_bytes && place.offset.is_multiple_of(self.sector_bytes)
     }
 
     /// The most that a chunk holds. Chunks are never split, so this bounds the waste at the end

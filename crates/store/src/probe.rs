@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_disk::{Activity, Command, Completion, Device, Io, IoError, IoId, Priority, Sink};
+use cairn_disk::{
+    Activity, Command, Completion, Device, FLASH_OFFSET, Io, IoError, IoId, Priority, Sink,
+};
 use futures::StreamExt;
 use futures::channel::mpsc;
 
@@ -34,6 +36,8 @@ pub struct Probe<'a> {
     pub misread_at: Option<u64>,
     /// Where a superblock was read. Any other sector may be a hole in a file, whose read cannot fail.
     pub control_offset: u64,
+    /// The same for the flash area: where its label was read.
+    pub flash_control_offset: u64,
 }
 
 impl<'a> Probe<'a> {
@@ -50,7 +54,12 @@ impl<'a> Probe<'a> {
             answers: BTreeMap::new(),
             misread_at: None,
             control_offset: 0,
+            flash_control_offset: FLASH_OFFSET,
         }
+    }
+
+    pub fn device(&self) -> &dyn Device {
+        self.device
     }
 
     pub fn device_bytes(&self) -> u64 {
@@ -70,6 +79,7 @@ impl<'a> Probe<'a> {
     /// Has the device carry out one command.
     pub async fn run(&mut self, command: Command) -> Result<Bytes, IoError> {
         self.next_io += 1;
+        let is_for_flash = command.is_for_flash();
         let io = Io {
             id: IoId(self.next_io),
             command,
@@ -77,7 +87,9 @@ impl<'a> Probe<'a> {
             activity: Activity::Index,
         };
         self.device.submit(io, &self.sink);
-        self.completions.next().await.expect("the sink lives as long as the probe").result
+        let completion = self.completions.next().await;
+        let result = completion.expect("the sink lives as long as the probe").result;
+        result.map_err(|error| if is_for_flash { error.of_flash() } else { error })
     }
 
     /// One attempt.
@@ -93,13 +105,22 @@ impl<'a> Probe<'a> {
     /// Fails unless the superblock is still there. If reads before and after this agree, no single bad
     /// spell of the whole drive has caused that.
     pub async fn control(&mut self) -> Result<(), OpenError> {
+        self.control_at(self.control_offset).await
+    }
+
+    async fn control_at(&mut self, offset: u64) -> Result<(), OpenError> {
         for _ in 0..MOST_READINGS {
-            let copy = self.read(self.control_offset, COPY_BYTES).await;
-            if copy.is_ok_and(|it| superblock::is_start(&it)) {
+            let copy = self.read(offset, COPY_BYTES).await;
+            if copy.is_ok_and(|it| superblock::is_control(&it)) {
                 return Ok(());
             }
         }
-        Err(unsteady(self.control_offset))
+        Err(unsteady(offset))
+    }
+
+    /// Where to see whether the drive that has `offset` still works.
+    fn control_for(&self, offset: u64) -> u64 {
+        if offset < FLASH_OFFSET { self.control_offset } else { self.flash_control_offset }
     }
 
     /// Appends `len` bytes to `into`, with zeros for the sectors that cannot be read.
@@ -121,7 +142,9 @@ impl<'a> Probe<'a> {
                 Err(_) if attempt < ATTEMPTS => to_do.push((offset, len, attempt + 1)),
                 Err(error) => {
                     // A sector is bad only if others can be read meanwhile.
-                    self.read(self.control_offset, sector_bytes).await.map_err(OpenError::Io)?;
+                    self.read(self.control_for(offset), sector_bytes)
+                        .await
+                        .map_err(OpenError::Io)?;
                     self.bad_sectors.insert(offset, error);
                     into.resize(into.len() + len, 0);
                 }
@@ -142,7 +165,7 @@ impl<'a> Probe<'a> {
         let (mut last, mut times) = (Vec::new(), 0);
         for _ in 0..MOST_READINGS {
             if times + 1 == ATTEMPTS {
-                self.control().await?;
+                self.control_at(self.control_for(offset)).await?;
             }
             let mut bytes = Vec::new();
             self.read_into(&mut bytes, offset, len, sector_bytes).await?;
@@ -158,5 +181,7 @@ impl<'a> Probe<'a> {
 
 /// The error of a disk whose bytes at `offset` have changed by themselves.
 pub fn unsteady(offset: u64) -> OpenError {
-    OpenError::Io(IoError(format!("the bytes at {offset} differ from one read to the next")))
+    let at = offset % FLASH_OFFSET;
+    let error = IoError(format!("the bytes at {at} differ from one read to the next"));
+    OpenError::Io(if offset < FLASH_OFFSET { error } else { error.of_flash() })
 }

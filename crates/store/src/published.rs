@@ -20,6 +20,8 @@ pub struct Published {
     pub capacity_bytes: AtomicU64,
     pub used_bytes: AtomicU64,
     pub longest_body_bytes: AtomicU64,
+    pub commits_on_flash: AtomicU64,
+    pub flash_backlog_percent: AtomicU64,
 }
 
 impl Published {
@@ -33,6 +35,8 @@ impl Published {
             (&self.capacity_bytes, store.capacity_bytes()),
             (&self.used_bytes, store.used_bytes()),
             (&self.longest_body_bytes, store.longest_body_bytes()),
+            (&self.commits_on_flash, store.commits_on_flash().into()),
+            (&self.flash_backlog_percent, store.flash_backlog_percent().into()),
         ];
         // Even writing what is there already would take the line from every other core's cache.
         for (copy, count) in counts.into_iter().filter(|(copy, count)| copy.load(Relaxed) != *count)

@@ -56,6 +56,8 @@ pub struct Stats {
     pub moving: bool,
     /// How much of the current pass of scrub is done, if one has begun.
     pub scrubbed_percent: Option<u8>,
+    /// Its flash area.
+    pub flash: FlashStats,
 
     /// Reads, writes, flushes and resets.
     pub io: IoStats,
@@ -63,7 +65,7 @@ pub struct Stats {
     pub put_bytes: u64,
     /// Those in the log, with the frames, records, echoes and padding of their batches.
     pub logged_bytes: u64,
-    /// Bytes copied by garbage collection.
+    /// Bytes copied by garbage collection, but for those from flash.
     pub moved_bytes: u64,
     /// Extents that garbage collection set out to empty.
     pub reclaimed_extents: u64,
@@ -91,6 +93,25 @@ pub struct Stats {
     pub stalls: u64,
     /// Times that no remedy helped, and writes that had been admitted were refused after all.
     pub refused_after_admission: u64,
+}
+
+/// The state of a store's flash area, and what it has done since the store was opened.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct FlashStats {
+    /// The size of the area that the superblock names. With 0 there is none.
+    pub extents: u32,
+    /// Those that the log could take now.
+    pub free_extents: u32,
+    /// The chunks there that the index points at.
+    pub live_bytes: u64,
+    /// See [`Handle::flash_backlog_percent`](crate::Handle::flash_backlog_percent).
+    pub backlog_percent: u8,
+    /// Whether an area is being taken or left.
+    pub is_changing: bool,
+    /// Bytes moved from there to the platter.
+    pub moved_bytes: u64,
+    /// Extents that the log took on the platter, as none was free on flash.
+    pub spills: u64,
 }
 
 /// What a stretch of consecutive extents holds, in percent. The rest of it is dead.

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::checksum;
 use crate::entry::Tally;
 use crate::extent::Usage;
+use crate::flash::{self, AreaLabel, FlashState};
 use crate::geometry::{AREA_BYTES, COPY_BYTES, SIGNPOST_OFFSET};
 use crate::index::Mirrored;
 use crate::log::Position;
@@ -27,6 +28,8 @@ use crate::{Geometry, Label, OpenError, codec};
 
 const MAGIC: [u8; 8] = *b"CairnExt";
 const FORMAT: u32 = 4;
+/// That of a disk which has had a flash area. A [`FlashState`] follows its superblock.
+pub const FLASH_FORMAT: u32 = 5;
 /// Each later one only adds to this. Formats 3 and 4 each added last fields to the manifest, and
 /// format 4 more forms of index entry and of record.
 const OLDEST_FORMAT: u32 = 2;
@@ -54,6 +57,16 @@ pub fn superblock_offsets(device_bytes: u64) -> [u64; 4] {
 /// Whether `sector` is the first of some superblock.
 pub fn is_start(sector: &[u8]) -> bool {
     sector.starts_with(&MAGIC)
+}
+
+/// Whether a control read has brought a superblock or the label of a flash area, intact or not.
+pub fn is_control(sector: &[u8]) -> bool {
+    is_start(sector) || sector.starts_with(&flash::MAGIC)
+}
+
+/// Whether that is intact.
+pub fn is_sound_control(copy: &[u8]) -> bool {
+    Superblock::decode(copy).is_ok() || AreaLabel::decode(copy).is_some()
 }
 
 /// Where the signposts of a disk lie on a device. The last is there only if it is beyond the disk.
@@ -84,6 +97,8 @@ pub struct Superblock {
     pub generation: u64,
     /// The pieces of the [`Manifest`]. The index stream goes on after the last.
     pub manifest: Vec<Mirrored>,
+    #[serde(skip)]
+    pub flash: FlashState,
 }
 
 impl Superblock {
@@ -91,23 +106,28 @@ impl Superblock {
 
     /// The contents of a superblock area.
     pub fn encode_area(&self) -> Bytes {
-        area_with(&codec::encode(self))
+        match self.flash.numbered {
+            0 => area_with(&codec::encode(self)),
+            _ => sealed_area(MAGIC, FLASH_FORMAT, &codec::encode(&(self, self.flash))),
+        }
     }
 
     /// Decodes one copy, or says what it looks like instead.
     pub fn decode(copy: &[u8]) -> Result<Self, OpenError> {
-        let Some(after_magic) = copy.strip_prefix(&MAGIC) else {
+        if !is_start(copy) {
             let blank = copy.iter().all(|&byte| byte == 0);
             return Err(if blank { OpenError::Blank } else { OpenError::Foreign });
-        };
-        let damaged = || OpenError::Damaged("superblock");
-        let (covered, stored) = copy.split_last_chunk().ok_or_else(damaged)?;
-        let (format, mut contents) = after_magic.split_first_chunk().ok_or_else(damaged)?;
-        if checksum(covered) != u64::from_le_bytes(*stored) {
-            return Err(damaged());
         }
-        match u32::from_le_bytes(*format) {
+        let damaged = || OpenError::Damaged("superblock");
+        let (format, mut contents) = unseal(MAGIC, copy).ok_or_else(damaged)?;
+        match format {
             OLDEST_FORMAT..=FORMAT => codec::take(&mut contents).ok_or_else(damaged),
+            FLASH_FORMAT => {
+                let both = codec::take::<(Self, FlashState)>(&mut contents);
+                let (plain, flash) = both.filter(|it| it.1.is_plausible()).ok_or_else(damaged)?;
+                let geometry = Geometry { flash_extents: flash.numbered, ..plain.geometry };
+                Ok(Self { geometry, flash, ..plain })
+            }
             format => Err(OpenError::OtherFormat(format)),
         }
     }
@@ -122,7 +142,20 @@ pub fn formatting_area() -> Bytes {
 
 /// The superblock area that holds an encoded superblock.
 pub fn area_with(superblock: &[u8]) -> Bytes {
-    let mut copy = [&MAGIC[..], &FORMAT.to_le_bytes(), superblock].concat();
+    sealed_area(MAGIC, FORMAT, superblock)
+}
+
+/// The format and the contents of one copy from [`sealed_area`], if it is intact.
+pub fn unseal(magic: [u8; 8], copy: &[u8]) -> Option<(u32, &[u8])> {
+    let (covered, stored) = copy.split_last_chunk()?;
+    let (format, contents) = copy.strip_prefix(&magic)?.split_first_chunk()?;
+    let is_intact = checksum(covered) == u64::from_le_bytes(*stored);
+    is_intact.then_some((u32::from_le_bytes(*format), contents))
+}
+
+/// An area that holds `contents` twice, each with a checksum.
+pub fn sealed_area(magic: [u8; 8], format: u32, contents: &[u8]) -> Bytes {
+    let mut copy = [&magic[..], &format.to_le_bytes(), contents].concat();
     assert!(copy.len() <= COPY_BYTES - 8, "the geometry bounds the size of a superblock");
     copy.resize(COPY_BYTES - 8, 0);
     copy.extend(checksum(&copy).to_le_bytes());
@@ -182,7 +215,7 @@ impl Manifest {
     pub fn is_plausible(&self, geometry: &Geometry) -> bool {
         let usages = self.usages.iter().flat_map(|usage| [usage.live_bytes, usage.born]);
         let counters = [self.openings, self.log.sequence, self.tally.entries, self.tally.bytes];
-        self.usages.len() == geometry.extents() as usize
+        self.usages.len() == geometry.all_extents() as usize
             && usages.chain(counters).all(|counter| counter < COUNTER_LIMIT)
             && self.log.is_plausible(geometry)
             && self.gc_head.is_none_or(|place| geometry.is_boundary(place, geometry.extent_bytes))

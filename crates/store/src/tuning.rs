@@ -77,6 +77,17 @@ pub const CUTTING_SHARE: u64 = 20;
 /// may be victims.
 pub const CLOSING_SHARE: u64 = 2;
 
+// The log on flash.
+
+/// The log leaves an extent of flash once it has had live chunks for so many ticks, and a checkpoint
+/// comes so many after a record. With the move between them, that must be well within a minute.
+pub const TICKS_ON_FLASH: u32 = 20;
+pub const TICKS_TO_CHECKPOINT: u32 = 15;
+/// It also leaves one that has so many chunks, as the owner of each is kept in memory.
+pub const MOST_FLASH_CHUNKS: u32 = 32 << 10;
+/// With this backlog, emptying the flash is as urgent as making room on the platter.
+pub const URGENT_BACKLOG_PERCENT: u8 = 50;
+
 // The index.
 
 /// Fewer runs than this are not compacted. A higher number writes less, and makes lookups longer.

@@ -16,6 +16,7 @@ fn moved_per_byte(policy: Policy) -> f64 {
         extent_bytes: 256 << 10,
         sector_bytes: 512,
         block_bytes: 4096,
+        flash_extents: 0,
     };
     let disk = Fixture::with(geometry, Config { policy, ..Config::default() }, 0);
     let (mut rng, blocks) = (Xoshiro256PlusPlus::seed_from_u64(0), blocks(&body(0, 8_192)));
@@ -93,6 +94,7 @@ fn the_padding_of_tiny_objects_is_collected_long_before_the_disk_is_short_of_roo
         extent_bytes: 256 << 10,
         sector_bytes: 4096,
         block_bytes: 4096,
+        flash_extents: 0,
     };
     let mut disk = Fixture::with(geometry, Config::default(), 0);
     let mut least_free = u32::MAX;

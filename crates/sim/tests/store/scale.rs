@@ -12,7 +12,7 @@ fn put(key: u32, size: u16) -> Op {
 
 fn setup(seed: u64, extent_bytes: u32, keys: u32, largest_bytes: u32, config: Config) -> Setup {
     let disk_bytes = 1024 * u64::from(extent_bytes);
-    let geometry = Geometry { disk_bytes, extent_bytes, sector_bytes: 512, block_bytes: 4096 };
+    let geometry = Geometry { disk_bytes, extent_bytes, block_bytes: 4096, ..Geometry::tiny(0) };
     Setup {
         seed,
         geometry,

@@ -19,6 +19,17 @@ impl Handle {
         replaced::is_slow(self.seeks(), self.queued_bytes())
     }
 
+    /// Whether the log is on a flash area now, so that no commit waits for a seek.
+    pub fn commits_on_flash(&self) -> bool {
+        self.0.published.commits_on_flash.load(Relaxed) > 0
+    }
+
+    /// How much of the flash area waits to be emptied, which costs nothing to ask. At 100 the log
+    /// takes its next extent on the platter. Without an area it is 0.
+    pub fn flash_backlog_percent(&self) -> u8 {
+        self.0.published.flash_backlog_percent.load(Relaxed) as u8
+    }
+
     /// About how long a get of `bytes` would be queued, if the disk seeks.
     pub fn read_wait(&self, bytes: u64) -> Option<Duration> {
         self.seeks().then(|| self.step(|store| store.read_wait(bytes)).ok())?

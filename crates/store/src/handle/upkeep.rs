@@ -32,6 +32,23 @@ impl Handle {
         self.request(Store::checkpoint)
     }
 
+    /// Has the log go to the device's flash area, overwriting what is there, or has everything leave
+    /// it. Done when the superblock says so: an area that has been left may then be taken away.
+    ///
+    /// An area that is [too small](crate::Geometry::flash_extents_in) counts as none, and one that has
+    /// changed its size is left and taken again. A later call for something else ends this one with
+    /// [`Error::Closed`](crate::Error::Closed). The disk has format 5 from its first area on.
+    pub fn use_flash(&self, is_wanted: bool) -> Pending<()> {
+        let bytes = if is_wanted { self.0.device.flash_bytes() } else { 0 };
+        self.request(|store| store.use_flash(bytes))
+    }
+
+    /// Says that the disk's [going back](crate::Opened::gone_back) is on record elsewhere. Done when
+    /// no later opening will report it.
+    pub fn forget_going_back(&self) -> Pending<()> {
+        self.request(Store::forget_going_back)
+    }
+
     /// Starts compacting the whole index into one run.
     pub fn compact(&self) {
         drop(self.step(Store::compact));

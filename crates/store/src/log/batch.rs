@@ -40,8 +40,8 @@ impl Position {
 
     pub fn is_plausible(&self, geometry: &Geometry) -> bool {
         let [a, b, c] = self.extents();
-        geometry.is_boundary(self.place, geometry.extent_bytes)
-            && self.upcoming.iter().all(|&extent| geometry.has(extent))
+        geometry.is_sector_within(self.place, geometry.extent_bytes)
+            && [a, b, c].into_iter().all(|extent| geometry.may_log_in(extent))
             && (a != b && b != c && a != c)
             && self.sequence > 0
     }

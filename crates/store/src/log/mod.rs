@@ -58,6 +58,8 @@ pub struct Log {
     grown_bytes: u64,
     /// And since the disk was opened.
     pub written_bytes: u64,
+    /// The chunks that have gone to the extent being written, in this opening.
+    pub head_chunks: u32,
     batch_bytes: u32,
 }
 
@@ -76,6 +78,7 @@ impl Log {
             filled,
             grown_bytes: 0,
             written_bytes: 0,
+            head_chunks: 0,
             batch_bytes: config.batch_bytes,
         }
     }
@@ -130,6 +133,7 @@ impl Log {
         chunk.place = start.plus(FRAME_BYTES + open.chunk_bytes);
         open.blocks.extend(chunk.slots(&geometry).zip(body.into_iter().chain(metadata)));
         open.chunk_bytes += footprint;
+        self.head_chunks += 1;
         chunk
     }
 
@@ -192,8 +196,13 @@ impl Log {
         if !medium.scheduler.is_wanted(open.dependency) {
             return;
         }
-        medium.scheduler.await_batch(open.chunk_bytes.into());
-        if medium.scheduler.is_durable(self.committing) && medium.scheduler.may_commit() {
+        let is_on_flash = medium.extents.is_flash(self.position.place.extent);
+        if !is_on_flash {
+            medium.scheduler.await_batch(open.chunk_bytes.into());
+        }
+        if medium.scheduler.is_durable(self.committing)
+            && (is_on_flash || medium.scheduler.may_commit())
+        {
             self.committing = open.dependency;
             self.submit(medium, Ending::Batch);
         }
@@ -204,6 +213,24 @@ impl Log {
         self.submit(medium, Ending::Batch);
         self.grown_bytes = 0;
         (self.position, std::mem::take(&mut self.filled))
+    }
+
+    /// Leaves the rest of the extent unused. The next one is sure to get a frame, which names those
+    /// after it. Recovery allows for this only while the superblock names a flash area.
+    pub fn skip<R>(&mut self, medium: &mut Medium<R>) {
+        self.submit(medium, Ending::Batch);
+        self.enter_next_extent(medium);
+        self.make_room(medium, 0);
+    }
+
+    fn enter_next_extent<R>(&mut self, medium: &mut Medium<R>) {
+        let [filled, next, after] = self.position.extents();
+        let last = medium.extents.allocate(Role::Log).expect("appenders check for room");
+        self.filled.push(filled);
+        self.position.place = Place::start_of(next);
+        self.position.upcoming = [after, last];
+        self.head_chunks = 0;
+        medium.extents.keep_for_log(self.extents());
     }
 
     /// An open batch with room for `bytes` more, and where it starts.
@@ -222,11 +249,7 @@ impl Log {
             }
         }
         if self.open.is_none() && !fits(self, bytes) {
-            let [filled, next, after] = self.position.extents();
-            let last = medium.extents.allocate(Role::Log).expect("appenders check for room");
-            self.filled.push(filled);
-            self.position.place = Place::start_of(next);
-            self.position.upcoming = [after, last];
+            self.enter_next_extent(medium);
         }
         let open = self.open.get_or_insert_with(|| Open {
             blocks: Vec::new(),
@@ -246,6 +269,7 @@ impl Log {
         // To write on to where the next batch starts is quicker than to seek there.
         let bridges = ending == Ending::Extent
             && medium.scheduler.seeks()
+            && !medium.extents.is_flash(upcoming[0])
             && upcoming[0].0 == place.extent.0 + 1;
         let written_bytes =
             if bridges { medium.geometry.extent_bytes - place.offset } else { padded };

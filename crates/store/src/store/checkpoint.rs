@@ -3,7 +3,8 @@
 //! ```text
 //! the log so far ──┐
 //! the new run ─────┼─> first superblock area ─> second area ─> resets of what it replaced
-//! the manifest ────┘
+//! the manifest ────┤
+//! a flash label ───┘
 //! ```
 
 use std::collections::BTreeSet;
@@ -13,8 +14,9 @@ use cairn_disk::{Activity, Priority};
 use super::operation::Reply;
 use super::space::Need;
 use super::walks::Job;
-use super::{Outcome, Output, Phase, Store};
+use super::{Medium, Outcome, Output, Phase, Store};
 use crate::extent::Role;
+use crate::flash::{AreaLabel, FlashState};
 use crate::index::{Mirrored, Run, RunBuilder};
 use crate::place::ExtentId;
 use crate::scheduler::Dependency;
@@ -27,6 +29,8 @@ struct Checkpoint {
     manifest: Manifest,
     /// At the cut too, until it has been written.
     summary: Option<Summary>,
+    /// And this.
+    flash: FlashState,
     /// The log up to the cut.
     logged: Dependency,
     builder: RunBuilder,
@@ -40,6 +44,8 @@ pub struct Checkpoints {
     running: Option<Checkpoint>,
     /// Set if another should follow, with those who wait for it.
     next: Option<Vec<Reply<()>>>,
+    /// The promise of the next one's superblock, if a reset waits for that.
+    awaited: Option<Dependency>,
     /// What must be durable before the first begins.
     settled: Dependency,
     label: Label,
@@ -57,6 +63,7 @@ impl Checkpoints {
         Self {
             running: None,
             next: None,
+            awaited: None,
             settled,
             label,
             openings,
@@ -78,6 +85,15 @@ impl Checkpoints {
 
     pub fn request(&mut self) -> &mut Vec<Reply<()>> {
         self.next.get_or_insert_default()
+    }
+
+    /// Durable with the superblock of the next one to begin. This does not ask for one.
+    pub fn await_next(&mut self, medium: &mut Medium) -> Dependency {
+        *self.awaited.get_or_insert_with(|| medium.scheduler.promise())
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.awaited.is_some()
     }
 
     /// How much of its run the one that is under way has written.
@@ -115,7 +131,8 @@ impl Store {
         }
         let due = self.checkpoints.next.is_some()
             || self.index.memtable.bytes() >= self.config.memtable_bytes
-            || self.log.grown_bytes() >= self.config.checkpoint_bytes;
+            || self.log.grown_bytes() >= self.config.checkpoint_bytes
+            || self.is_checkpoint_due_for_flash();
         match self.phase {
             Phase::Draining if !self.queues.has_writes() => {
                 self.phase = Phase::Closing;
@@ -140,7 +157,8 @@ impl Store {
 
     fn begin_checkpoint(&mut self) {
         let (log, filled) = self.log.cut(&mut self.medium);
-        let published = self.medium.scheduler.promise();
+        let published = self.checkpoints.await_next(&mut self.medium);
+        (self.checkpoints.awaited, self.flash.uncovered_ticks) = (None, 0);
         for extent in filled {
             self.medium.extents.close(extent, published);
             self.medium.extents.weigh(extent, self.medium.geometry.padded_below_bytes());
@@ -166,6 +184,7 @@ impl Store {
         self.checkpoints.running = Some(Checkpoint {
             manifest,
             summary,
+            flash: self.flash.state,
             logged: self.log.dependency(),
             builder: RunBuilder::new(run, self.config.leaf_bytes),
             published,
@@ -218,7 +237,16 @@ impl Store {
         checkpoints.generation += 1;
         let (label, geometry, generation) =
             (checkpoints.label, medium.geometry, checkpoints.generation);
-        let area = Superblock { label, geometry, generation, manifest }.encode_area();
+        let (flash, salt, mut ready) = (checkpoint.flash, checkpoint.manifest.log.salt, ready);
+        if let Some(area) = flash.area {
+            let bytes = AreaLabel { disk: label, area, generation, salt }.encode_area();
+            let offsets = area.label_offsets(&geometry);
+            let labelled = offsets.into_iter().fold(checkpoint.logged, |after, offset| {
+                scheduler.write(offset, bytes.clone(), Priority::Background, Activity::Index, after)
+            });
+            ready = scheduler.and(ready, scheduler.edge(Edge::LabelBeforeSuperblock, labelled));
+        }
+        let area = Superblock { label, geometry, generation, manifest, flash }.encode_area();
         let [first, second] = superblock::area_offsets(geometry.disk_bytes);
         let first =
             scheduler.write(first, area.clone(), Priority::Background, Activity::Index, ready);
@@ -243,7 +271,12 @@ impl Store {
         let scheduler = &self.medium.scheduler;
         let done =
             self.checkpoints.running.take_if(|running| scheduler.is_durable(running.published));
-        let Some(Checkpoint { builder, replies, .. }) = done else { return false };
+        let Some(Checkpoint { builder, replies, flash, .. }) = done else { return false };
+        self.flash.named = flash.area;
+        // Those resets need it no more, but they have its promise.
+        if !self.flash.is_in_use() && self.checkpoints.is_awaited() {
+            self.checkpoints.request();
+        }
         let grew = !builder.run.leaves.is_empty();
         self.index.install(builder.run, &[]);
         // Freeing it takes milliseconds, so that is left until the store is unlocked.

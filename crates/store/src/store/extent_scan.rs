@@ -14,14 +14,14 @@ use super::reverse_index::ReverseIndex;
 use super::scanned::Scanned;
 use super::walks::Job;
 use super::{Reading, Store};
-use crate::Edge;
 use crate::chunk::{Chunk, Sectors};
 use crate::entry::Entry;
 use crate::extent::Role;
 use crate::place::{ExtentId, Place};
 use crate::probe::{ATTEMPTS, MOST_READINGS};
-use crate::superblock::Superblock;
+use crate::superblock::{self, Superblock};
 use crate::tuning::{REVERSE_INDEX_SHARE, reverse_index_entries};
+use crate::{Edge, Key};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Purpose {
@@ -81,6 +81,17 @@ impl ExtentScanner {
         if let Some(reverse_index) = &mut self.reverse_index {
             reverse_index.forget(extent);
         }
+    }
+
+    /// Drops all but what it knows of the flash.
+    pub fn clear(&mut self) {
+        let reverse_index = self.reverse_index.take().and_then(ReverseIndex::without_chosen);
+        *self = Self { reverse_index, ..Self::default() };
+    }
+
+    pub fn first_owner_on_flash(&self) -> Option<(Key, Entry)> {
+        let (key, entry) = self.reverse_index.as_ref()?.first_lasting_owner()?;
+        Some((key.clone(), entry.clone()))
     }
 
     pub fn end_indexing(&mut self) {
@@ -183,7 +194,12 @@ impl Store {
         self.medium.geometry.scan_bytes() * if self.medium.scheduler.seeks() { 2 } else { 1 }
     }
 
-    pub(super) fn handle_scan_read(&mut self, purpose: Purpose, sectors: Option<Sectors>) {
+    pub(super) fn handle_scan_read(
+        &mut self,
+        purpose: Purpose,
+        start: Place,
+        sectors: Option<Sectors>,
+    ) {
         let geometry = self.medium.geometry;
         let scanner = self.scanner(purpose);
         let Some(InFlight { target, control, has_answered }) = scanner.reading.take() else {
@@ -199,7 +215,8 @@ impl Store {
             (Target::Block(nth), None) => !stretch[nth].take_block(sectors, &geometry),
             (_, Some(_)) if purpose == Purpose::Scrub => sectors.is_none(),
             (_, Some(copy)) => {
-                let has_verified = sectors.is_some_and(|it| Superblock::decode(&it.bytes).is_ok());
+                let has_verified =
+                    sectors.is_some_and(|it| superblock::is_sound_control(&it.bytes));
                 let is_over = has_verified || (has_answered && copy + 1 == Superblock::COPIES);
                 if let (true, Target::Block(nth)) = (is_over, target) {
                     stretch[nth].take_control(has_verified.then_some(copy));
@@ -211,7 +228,7 @@ impl Store {
             let copy = control.map_or(0, |copy| copy + 1);
             scanner.reading = Some(InFlight { target, control: Some(copy), has_answered });
             let priority = self.scan_priority(purpose);
-            return self.read_control(copy, priority, Reading::ExtentScan(purpose));
+            return self.read_control(start, copy, priority, Reading::ExtentScan(purpose));
         }
         // A fault that passes must not cost a block, and one bad sector must not cost its neighbours.
         let mut doubtful = scanner.stretch.iter().enumerate().filter(|(_, it)| it.is_doubtful());

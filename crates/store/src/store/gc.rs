@@ -123,18 +123,23 @@ impl Store {
                 true => self.log.confirmed(&mut self.medium),
                 false => self.log.dependency(),
             };
+            let covered = match self.medium.extents.is_flash(extent) {
+                true => Dependency::NONE,
+                false => self.covered(Edge::CoverBeforeReset),
+            };
             let (extents, scheduler) = (&mut self.medium.extents, &mut self.medium.scheduler);
             let released = scheduler.edge(Edge::IndexBeforeReset, released);
             let passed =
                 scheduler.edge(Edge::CheckpointBeforeReset, extents[extent].replayed_until);
             extents.begin_reset(extent);
-            scheduler.reset(extent, &[released, passed]);
+            scheduler.reset(extent, &[released, passed, covered]);
         }
         self.reset_dead_pieces();
         // Otherwise resets ride on whatever batch comes next.
         let extents = &self.medium.extents;
         if self.confirm_due
             || (extents.resetting > 0 && extents.free_count() < self.watermarks().low)
+            || self.hurries_flash_resets()
         {
             self.confirm_due &= !self.log.confirm(&mut self.medium);
         }
@@ -142,7 +147,9 @@ impl Store {
 
     /// Takes one step, and returns whether there was one to take.
     fn step_gc(&mut self) -> bool {
-        if let Some(doubtful) = self.gc.scanner.stretch.iter().find(|it| it.is_doubtful()) {
+        if self.put_off_flash() {
+            true
+        } else if let Some(doubtful) = self.gc.scanner.stretch.iter().find(|it| it.is_doubtful()) {
             self.put_off_stretch(doubtful.chunk, doubtful.blame());
             true
         } else if !self.gc.scanner.stretch.is_empty() {
@@ -157,7 +164,7 @@ impl Store {
             self.continue_scan(Purpose::Gc);
             true
         } else {
-            self.choose_victim()
+            self.choose_any_victim()
         }
     }
 
@@ -219,10 +226,14 @@ impl Store {
         );
         let earlier = self.gc.moves.back().map_or(Dependency::NONE, |moved| moved.written);
         let written = self.medium.scheduler.and(earlier, written);
-        self.note_gc(chunks.len());
+        if self.medium.extents.is_flash(chunks[0].0.place.extent) {
+            self.flash.moved_bytes += u64::from(bytes);
+        } else {
+            self.note_gc(chunks.len());
+            self.stats.moved_bytes += u64::from(bytes);
+        }
         self.gc.moves.push_back(Move { chunks, done: 0, end: start.plus(padded), written });
         self.gc.head = Some(start.plus(padded));
-        self.stats.moved_bytes += u64::from(bytes);
         true
     }
 

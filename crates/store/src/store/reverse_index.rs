@@ -14,8 +14,21 @@ use crate::entry::Entry;
 use crate::place::{ExtentId, Place};
 
 #[derive(Default)]
+struct Followed {
+    chosen: FxHashSet<ExtentId>,
+    /// This one and all after it are followed for good.
+    all_from: Option<ExtentId>,
+}
+
+impl Followed {
+    fn contains(&self, extent: &ExtentId) -> bool {
+        self.all_from.is_some_and(|first| *extent >= first) || self.chosen.contains(extent)
+    }
+}
+
+#[derive(Default)]
 pub struct ReverseIndex {
-    extents: FxHashSet<ExtentId>,
+    extents: Followed,
     /// The entries that have a chunk in one of them. Clients choose the keys, so the hash is seeded
     /// at random. No order depends on it.
     entries: HashMap<Key, Entry>,
@@ -26,10 +39,31 @@ pub struct ReverseIndex {
 impl ReverseIndex {
     /// Follows these extents and no others. Those that are new to it need a pass over the index.
     pub fn turn_to(&mut self, extents: FxHashSet<ExtentId>) {
-        let covered = |chunk: &Chunk| extents.contains(&chunk.place.extent);
+        self.extents.chosen = extents;
+        let covered = |chunk: &Chunk| self.extents.contains(&chunk.place.extent);
         self.owners.retain(|(chunk, _)| covered(chunk));
         self.entries.retain(|_, entry| entry.chunks().iter().any(covered));
-        self.extents = extents;
+    }
+
+    /// Also follows `first` and all after it, whatever else it turns to.
+    pub fn follow_all_from(&mut self, first: ExtentId) {
+        self.extents.all_from = Some(first);
+    }
+
+    /// What is left of it with no chosen extents, if anything is.
+    pub fn without_chosen(mut self) -> Option<Self> {
+        self.extents.all_from?;
+        if !self.extents.chosen.is_empty() {
+            self.turn_to(FxHashSet::default());
+        }
+        Some(self)
+    }
+
+    /// An entry that points into the extents that are followed for good.
+    pub fn first_lasting_owner(&self) -> Option<(&Key, &Entry)> {
+        let first = least_at(Place::start_of(self.extents.all_from?));
+        let (_, key) = self.owners.range((first, Key::new())..).next()?;
+        Some((key, &self.entries[key]))
     }
 
     /// Notes that this is now the entry of `key`.
@@ -50,7 +84,7 @@ impl ReverseIndex {
 
     /// Stops following an extent that is empty, before it is used again.
     pub fn forget(&mut self, extent: ExtentId) {
-        self.extents.remove(&extent);
+        self.extents.chosen.remove(&extent);
         // There are none, unless the count that called it empty came wrong from the disk.
         let from = |extent| (least_at(Place::start_of(extent)), Key::new());
         self.owners.extract_if(from(extent)..from(ExtentId(extent.0 + 1)), |_| true).for_each(drop);

@@ -112,6 +112,10 @@ impl Store {
     /// A disk that takes no writes would otherwise never save the scrub's place. It is saved more
     /// often at first, so that a disk which keeps crashing keeps about half of what it gets done.
     fn scrub_up_to(&mut self, extent: ExtentId) {
+        // What is on flash is soon moved, so no place there is saved.
+        if self.medium.extents.is_flash(extent) {
+            return;
+        }
         self.scrub.verified_to = extent;
         let most_bytes = SCRUBBED_PER_LOGGED * self.config.checkpoint_bytes;
         if self.scrub.unsaved_bytes >= self.scrub.saved_bytes.max(1).min(most_bytes) {

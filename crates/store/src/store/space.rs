@@ -266,7 +266,11 @@ impl Store {
     /// A hard disk must not let it come to that. Its bodies would go to the log, which makes room
     /// dearer still. So it hurries once half of its headroom is gone.
     pub(super) fn background_priority(&self) -> Priority {
-        if self.slack_bytes() == 0 { Priority::Bulk } else { Priority::Background }
+        if self.slack_bytes() == 0 || self.is_flash_urgent() {
+            Priority::Bulk
+        } else {
+            Priority::Background
+        }
     }
 
     /// How much may be written before garbage collection hurries.
@@ -280,7 +284,9 @@ impl Store {
     /// A *stall* is when somebody waits for room and nothing under way will bring any. This tries
     /// the next remedy, down to refusing them, so nothing ever hangs. Returns whether it did one.
     pub(super) fn relieve_stall(&mut self) -> bool {
-        let waiting = self.queues.waiting_count() > 0 || self.checkpoints.is_running();
+        let waiting = self.queues.waiting_count() > 0
+            || self.checkpoints.is_running()
+            || self.flash.is_pressing();
         if !waiting || self.medium.scheduler.is_busy() || self.walks.any() || self.gc.is_reading() {
             return false;
         }
@@ -294,6 +300,7 @@ impl Store {
         if !self.log.filled().is_empty()
             || self.index.unwritten_bytes() > 0
             || self.compactions.retired
+            || self.checkpoints.is_awaited()
         {
             self.checkpoints.request();
         } else if self.recall_compaction_reserve() {
@@ -307,7 +314,8 @@ impl Store {
             // Only a delete can still help, so it may have what a compaction was being saved for.
             self.last_resort = self.medium.extents.free_count() > self.checkpoint_extents() + 1;
             if !(self.last_resort && self.resume_first(Need::Record)) {
-                self.stats.refused_after_admission += 1;
+                self.stats.refused_after_admission += u64::from(self.queues.waiting_count() > 0);
+                self.flash.refuse_waiters(&Error::Full);
                 self.refuse_waiting(&Error::Full);
             }
             self.last_resort = false;

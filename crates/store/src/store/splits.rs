@@ -77,8 +77,10 @@ impl Store {
     pub(super) fn reset_dead_pieces(&mut self) {
         while let Some((start, written)) = self.medium.extents.pieces.poll_dead() {
             let confirmed = self.log.confirmed(&mut self.medium);
+            let covered = self.covered(Edge::CoverBeforePieceReset);
             let scheduler = &mut self.medium.scheduler;
             let confirmed = scheduler.edge(Edge::ConfirmBeforePieceReset, confirmed);
+            let confirmed = scheduler.and(confirmed, covered);
             let after = scheduler.and(confirmed, scheduler.edge(Edge::PieceBeforeReuse, written));
             self.piece_resets.push_back(PieceReset { start, after, next_io: scheduler.next_io() });
         }

@@ -3,6 +3,8 @@
 //! The disk says only which extents were split, and even that is a hint: any closed extent could be
 //! split around what the index points at. Until the pass ends they are ordinary closed extents, and
 //! bodies go to others.
+//!
+//! The same pass finds the owners of what is on flash.
 
 use std::collections::BTreeSet;
 
@@ -38,15 +40,27 @@ impl Store {
     pub(super) fn begin_survey(&mut self) {
         let extents = self.medium.extents.unsurveyed.clone();
         let small_bytes = self.config.bodies.small_extent_bytes;
-        let survey = Survey { extents, small_bytes, found: Pieces::default() };
+        let mut survey = Survey { extents, small_bytes, found: Pieces::default() };
         if !self.medium.scheduler.keeps(Edge::SurveyBeforeReuse) {
-            self.end_survey(survey);
-        } else if !survey.extents.is_empty() {
+            self.adopt_pieces(&mut survey);
+            survey.extents.clear();
+        }
+        if self.flash_live_bytes() > 0 {
+            self.flash.surveyed = self.medium.scheduler.promise();
+        }
+        if !survey.extents.is_empty() || self.flash_live_bytes() > 0 {
             self.walks.start_in_place_of_warming(Job::Survey(survey));
         }
     }
 
     pub(super) fn end_survey(&mut self, mut survey: Survey) {
+        self.adopt_pieces(&mut survey);
+        if !self.medium.scheduler.is_durable(self.flash.surveyed) {
+            self.medium.scheduler.keep(self.flash.surveyed, &[]);
+        }
+    }
+
+    fn adopt_pieces(&mut self, survey: &mut Survey) {
         let geometry = self.medium.geometry;
         self.holds.chunks().for_each(|chunk| survey.discover(chunk, &geometry));
         self.medium.extents.split_surveyed(&mut survey.found, geometry.extent_bytes);

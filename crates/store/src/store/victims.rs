@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::Store;
-use super::extent_scan::{ExtentScanner, Purpose};
+use super::extent_scan::Purpose;
 use super::space::Need;
 use crate::extent::{Extent, Role};
 use crate::place::{ExtentId, Place};
@@ -50,6 +50,10 @@ impl Victims {
         self.aside.remove(&extent);
     }
 
+    pub fn may_take(&self, extent: ExtentId) -> bool {
+        !self.miscounted.contains(&extent) && !self.aside.contains(&extent)
+    }
+
     pub fn set_aside(&mut self, extent: ExtentId) {
         self.aside.insert(extent);
         self.ticks_aside = 0;
@@ -81,7 +85,11 @@ impl Store {
     }
 
     pub(super) fn should_gc_pause(&self) -> bool {
-        self.victims.padding_budget.is_spent() && !self.wants_room()
+        let is_on_flash = |at: Place| self.medium.extents.is_flash(at.extent);
+        self.victims.padding_budget.is_spent()
+            && !self.wants_room()
+            && !self.gc.scanner.at.is_some_and(is_on_flash)
+            && self.flash_victim().is_none()
     }
 
     /// Garbage collection has copied so many `chunks`.
@@ -106,11 +114,7 @@ impl Store {
                 self.victims.left = self.victims.left.saturating_sub(1);
                 self.victims.forced = false;
                 self.stats.reclaimed_extents += 1;
-                let index = self.gc.scanner.reverse_index.iter();
-                let chunk = index.flat_map(|it| it.chunks_from(Place::start_of(victim))).next();
-                if chunk.is_none() && self.medium.extents[victim].usage.live_bytes > 0 {
-                    self.victims.miscounted.insert(victim);
-                }
+                self.check_count(victim);
                 self.medium.extents.unsurveyed.remove(&victim);
                 if self.medium.extents[victim].role == Role::Split {
                     self.close_split(victim);
@@ -120,6 +124,15 @@ impl Store {
                 true
             }
             _ => !indexing && self.index_victims(),
+        }
+    }
+
+    /// Notes a victim that counts as live, although the reverse index has nothing in it.
+    pub(super) fn check_count(&mut self, victim: ExtentId) {
+        let index = self.gc.scanner.reverse_index.iter();
+        let chunk = index.flat_map(|it| it.chunks_from(Place::start_of(victim))).next();
+        if chunk.is_none() && self.medium.extents[victim].usage.live_bytes > 0 {
+            self.victims.miscounted.insert(victim);
         }
     }
 
@@ -167,7 +180,7 @@ impl Store {
         if victims.is_empty() {
             // The moves in flight need the reverse index that they came from.
             if being_left.is_empty() {
-                self.gc.scanner = ExtentScanner::default();
+                self.gc.scanner.clear();
             }
             (self.victims.none_at, self.victims.forced) = (Some(state), false);
             return false;
@@ -194,8 +207,8 @@ impl Store {
         let gains_room = |id: &ExtentId| {
             (table[*id].role == Role::Closed || (takes_split && table[*id].role == Role::Split))
                 && (1..geometry.packed_bytes().into()).contains(&table[*id].needed_bytes())
-                && !self.victims.miscounted.contains(id)
-                && !self.victims.aside.contains(id)
+                && !table.is_flash(*id)
+                && self.victims.may_take(*id)
                 && !(owes && self.victims.unprofitable.contains(id))
         };
         let mut ranked: Vec<_> =

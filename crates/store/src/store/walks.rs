@@ -240,8 +240,13 @@ impl Store {
             Job::Audit(audit) => slice(Layers::All, &mut |key, value| {
                 audit.count(key, None, Entry::decode(value).as_ref(), geometry);
             }),
-            Job::Survey(survey) => slice(Layers::All, &mut |_, value| {
-                survey.count(None, Entry::decode(value).as_ref(), geometry);
+            Job::Survey(survey) => slice(Layers::All, &mut |key, value| {
+                let entry = Entry::decode(value);
+                survey.count(None, entry.as_ref(), geometry);
+                let mut chunks = entry.iter().flat_map(Entry::chunks);
+                if chunks.any(|chunk| geometry.is_flash(chunk.place.extent)) {
+                    self.gc.scanner.note(key, entry.as_ref());
+                }
             }),
             Job::ReverseIndex(purpose, born) => {
                 let scanner = match purpose {

@@ -36,6 +36,7 @@ fn a_scrub_that_is_asked_for_during_a_pass_starts_that_again() {
             extent_bytes: 256 << 10,
             sector_bytes: 512,
             block_bytes: 16 << 10,
+            flash_extents: 0,
         };
         layout.upkeep.scrub_bytes_per_second = Some((1 << 20) / 60);
     };

@@ -214,7 +214,9 @@ impl<'a> DiskOpener<'a> {
                     self.give_up_if_silent().await;
                     return Err(error.into());
                 }
-                OpenError::OtherFormat(_) => return Err(OpenFailure::Lasting(error.to_string())),
+                OpenError::OtherFormat(_) | OpenError::Flash(_) => {
+                    return Err(OpenFailure::Lasting(error.to_string()));
+                }
             },
         };
         if matches!(unusable.remains, Remains::Unreadable) {
