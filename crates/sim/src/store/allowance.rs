@@ -21,11 +21,13 @@ pub enum Allowance {
     SecondOpening,
     /// The disk does not open or is old, and every copy of something that it needs has rotted.
     LostDisk,
+    /// Writes since the last checkpoint and bytes of recent objects are gone, and so is the flash area.
+    LostFlash,
 }
 
 impl Allowance {
     /// Every one.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Full,
         Self::TooLarge,
         Self::MissingPart,
@@ -35,6 +37,7 @@ impl Allowance {
         Self::Stop,
         Self::SecondOpening,
         Self::LostDisk,
+        Self::LostFlash,
     ];
 
     /// The name under which a campaign counts the runs that needed it.
@@ -49,6 +52,7 @@ impl Allowance {
             Self::Stop => "runs allowed a stop, as requests had failed",
             Self::SecondOpening => "runs allowed a second opening, as requests had failed",
             Self::LostDisk => "runs allowed a lost disk, as every copy of something had rotted",
+            Self::LostFlash => "runs allowed to go back, as the flash area was lost",
         }
     }
 }

@@ -333,6 +333,14 @@ impl Client {
         problems.is_empty().then_some(()).ok_or_else(|| Violation(problems.join("\n")))
     }
 
+    /// What was promised before a checkpoint outlasts the loss of flash.
+    pub async fn checkpoint(self) -> Checked {
+        let promises = self.oracle.borrow().promise_count();
+        or_excuse!(self, self.store.checkpoint().await);
+        self.oracle.borrow_mut().cover(promises);
+        Ok(())
+    }
+
     /// For requests whose answer says nothing that the model knows of.
     pub async fn await_done<T>(self, answer: impl Future<Output = Result<T, Error>>) -> Checked {
         or_excuse!(self, answer.await);

@@ -7,6 +7,7 @@
 mod allowance;
 mod client;
 mod damage;
+mod flash;
 mod large_bodies;
 mod noise;
 mod oracle;
@@ -21,6 +22,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 
 pub use self::allowance::Allowance;
+pub use self::flash::{FlashOp, Mishap};
 pub use self::large_bodies::Mix;
 pub use self::rig::Rig;
 pub use self::run::Conformance;

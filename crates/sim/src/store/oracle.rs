@@ -1,7 +1,7 @@
 //! Joins the store's answers to the reference model: makes up keys, versions and contents, and
 //! says which answers the model allows.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
@@ -25,6 +25,10 @@ pub struct Object {
     pub extension_bytes: usize,
     /// For each way in which it was handed to the store, the pieces, with the metadata as one.
     pub cuts: RefCell<Vec<Vec<Bytes>>>,
+    /// It must have left any flash area since it was last written.
+    pub is_on_platter: Cell<bool>,
+    /// A flash area was lost while that was not so.
+    was_exposed: Cell<bool>,
 }
 
 impl PartialEq for Object {
@@ -88,6 +92,8 @@ pub struct Oracle {
     in_flight: BTreeMap<Key, Vec<u64>>,
     /// Each promise since the last restart: the flush count then, and the promise before.
     promises: Vec<(u64, Key, Written)>,
+    /// So many of those are on the platter, and cannot be taken back.
+    covered_promises: usize,
     /// The highest flush count that a durable batch confirms.
     pub confirmed_count: u64,
     pub room: Room,
@@ -112,6 +118,7 @@ impl Oracle {
             noted: BTreeSet::new(),
             in_flight: BTreeMap::new(),
             promises: Vec::new(),
+            covered_promises: 0,
             confirmed_count: 0,
             room: Room::new(setup.geometry),
             rig,
@@ -126,7 +133,9 @@ impl Oracle {
     }
 
     pub fn object(&self, body: Vec<Bytes>, metadata: Bytes) -> Object {
-        Object { body, metadata, extension_bytes: self.extension_bytes, cuts: RefCell::default() }
+        let (cuts, is_on_platter, was_exposed) = Default::default();
+        let extension_bytes = self.extension_bytes;
+        Object { body, metadata, extension_bytes, cuts, is_on_platter, was_exposed }
     }
 
     /// A write of `value` with a version `staleness` below the next, or the write that already
@@ -167,6 +176,9 @@ impl Oracle {
     }
 
     pub fn begin(&mut self, key: &Key, write: &Written) {
+        if let Value::Object(object) = &write.value {
+            object.is_on_platter.set(false);
+        }
         self.in_flight.entry(key.clone()).or_default().push(write.version);
         self.model.attempt(key, write.clone());
     }
@@ -211,8 +223,30 @@ impl Oracle {
     pub fn restart(&mut self, flush_count: u64) {
         self.in_flight.clear();
         self.rig.damage().iter_mut().for_each(|damage| damage.note_opening());
+        self.promises.drain(..std::mem::take(&mut self.covered_promises));
         for (_, key, before) in self.promises.drain(..).rev().filter(|(at, ..)| *at > flush_count) {
             self.model.retract(&key, before);
+        }
+    }
+
+    /// How many promises there have been since the last restart.
+    pub fn promise_count(&self) -> usize {
+        self.promises.len()
+    }
+
+    /// A checkpoint has covered the first `count`. Only the rot of every superblock undoes that.
+    pub fn cover(&mut self, count: usize) {
+        if !matches!(self.hazard, Hazard::Rotting(_)) {
+            self.covered_promises = self.covered_promises.max(count);
+        }
+    }
+
+    /// The flash area is lost, and with it perhaps the bytes of these.
+    pub fn expose_objects_on_flash(&self) {
+        for write in self.made.values().flat_map(BTreeMap::values) {
+            if let Value::Object(object) = &write.value {
+                object.was_exposed.update(|was| was || !object.is_on_platter.get());
+            }
         }
     }
 
@@ -241,7 +275,7 @@ impl Oracle {
 
     fn is_hit(&self, write: &Written) -> bool {
         let Value::Object(object) = &write.value else { return false };
-        self.faults(|damage| damage.has_hit_object(&object.pieces()))
+        object.was_exposed.get() || self.faults(|damage| damage.has_hit_object(&object.pieces()))
     }
 
     /// Notes that this run needed `allowance`, and gives back whether it had the `cause` for it.

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_disk::{Device, Io, IoId, SimDisk, Sink};
+use cairn_disk::{Device, Io, IoId, Part, SimDisk, Sink};
 use cairn_store::Geometry;
 use futures::FutureExt;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -35,6 +35,8 @@ struct State {
     /// Counts processes, so that one that has crashed can do no more.
     process: u64,
     stragglers: u32,
+    /// The only part that a power cut strikes, if it does not strike both.
+    fused: Option<Part>,
     /// Without one no time passes, as far as a store can tell.
     clock: Option<Clock>,
     rng: Xoshiro256PlusPlus,
@@ -86,6 +88,7 @@ impl Rig {
             now: 0,
             process: 0,
             stragglers,
+            fused: None,
             clock: None,
             rng: Xoshiro256PlusPlus::seed_from_u64(!seed),
         })))
@@ -166,15 +169,21 @@ impl Rig {
         None
     }
 
+    /// From now on a power cut strikes only this `part`, or with `None` both.
+    pub fn cut_only(&self, part: Option<Part>) {
+        self.0.lock().fused = part;
+    }
+
     /// Ends the current process.
     pub fn crash(&self, crash: Crash) {
         let mut state = self.0.lock();
         state.process += 1;
         state.due.clear();
         state.held.clear();
-        match crash {
-            Crash::Process => state.disk.kill_process(),
-            Crash::Power => state.disk.lose_power(),
+        match (crash, state.fused) {
+            (Crash::Process, _) => state.disk.kill_process(),
+            (Crash::Power, None) => state.disk.lose_power(),
+            (Crash::Power, Some(part)) => state.disk.lose_power_of(part),
         }
     }
 }
@@ -182,6 +191,10 @@ impl Rig {
 impl Device for Cable {
     fn size_bytes(&self) -> u64 {
         self.rig.disk().size_bytes()
+    }
+
+    fn flash_bytes(&self) -> u64 {
+        self.rig.disk().flash_bytes()
     }
 
     fn now(&self) -> Duration {
