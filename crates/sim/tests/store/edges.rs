@@ -18,6 +18,8 @@ pub fn story_of(edge: Edge) -> Option<Story> {
         Edge::TailBeforeReset => Some(|seed, omit| lose_a_delete_to_rot(seed, omit, true)),
         Edge::AbandonedCompactionBeforeSuperblock => Some(abandon_a_compaction),
         Edge::ConfirmBeforePieceReset => Some(crate::bodies::lose_the_delete_of_a_body_to_rot),
+        Edge::FlashRecoveryBeforeWrite => Some(crate::flash::kill_in_a_label_then_cut_the_power),
+        Edge::CoverBeforeReplayedReset => Some(crate::flash::lose_flash_in_an_opening),
         _ => None,
     }
 }

@@ -16,7 +16,7 @@ use super::{Outcome, Reading, Store};
 use crate::chunk::Sectors;
 use crate::extent::Extents;
 use crate::index::{Mirrored, RunId, Side};
-use crate::place::ExtentId;
+use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
 use crate::tuning::SCRUBBED_PER_LOGGED;
 
@@ -85,6 +85,16 @@ impl Store {
     }
 
     pub(super) fn advance_scrub(&mut self) {
+        // A pause may be long, and the log needs its extents of flash back.
+        let (scanner, extents) = (&mut self.scrub.scanner, &mut self.medium.extents);
+        let is_left = |at: &mut Place| {
+            extents.is_flash(at.extent) && extents[at.extent].usage.live_bytes == 0
+        };
+        if !scanner.is_reading()
+            && let Some(at) = scanner.at.take_if(is_left)
+        {
+            extents.unpin(at.extent);
+        }
         while !self.scrub.replies.is_empty()
             && !self.scrub.scanner.is_busy()
             && self.scrub.index_read.is_empty()
