@@ -237,7 +237,7 @@ pub fn sum(metrics: &str, name: &str, labels: &str) -> f64 {
     values(metrics, name, labels).sum()
 }
 
-fn values(metrics: &str, name: &str, labels: &str) -> impl Iterator<Item = f64> {
+pub fn values(metrics: &str, name: &str, labels: &str) -> impl Iterator<Item = f64> {
     let name = format!("cairn_{name}");
     let lines =
         metrics.lines().filter(move |line| line.starts_with(&name) && line.contains(labels));

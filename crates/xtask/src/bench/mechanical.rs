@@ -61,19 +61,25 @@ pub struct Setting {
     /// The same for their flash caches, which are files beside the disks in `--aged-dir`.
     #[arg(long, default_value_t = 0.0)]
     flash_percent: f64,
+    /// Each disk's log on flash, as a share of the disk. It too is a file in `--aged-dir`.
+    #[arg(long, default_value_t = 0.0)]
+    flash_log_percent: f64,
     // These two are off by default, so that a plain run is of a healthy cluster. Turn them on to
     // measure what they stage. See `journal/no-cliff.md`.
     /// Afterwards offer this rate, which should be twice what the disks can take, and the first again.
     #[arg(long, value_name = "RATE")]
     surge: Option<usize>,
-    /// At last kill a node that has no clients, at the first rate, and then rebuild what it held.
+    /// Run the first rate last, while a node that has no clients is killed, given up and rebuilt.
     #[arg(long)]
     kill: bool,
-    /// How long each rate runs before it is measured.
+    /// How long the load goes on after the node is given up.
+    #[arg(long, default_value_t = 180, value_parser = clap::value_parser!(u64).range(30..))]
+    rebuild_seconds: u64,
+    /// How long each rate runs before its latencies count. Its failures count from the start.
     #[arg(long, default_value_t = 30)]
     settle_seconds: u64,
     /// How long to measure each rate.
-    #[arg(long, default_value_t = 60)]
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u64).range(1..))]
     seconds: u64,
     // Off by default, as a large disk is nearly always being scrubbed. Turn it on to see what that
     // costs, which was little: at 70 operations a second the p99 of gets and puts was 39 and 79 ms
@@ -109,7 +115,7 @@ pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
     if setting.restart {
         cluster.reopen("--set storage.rotational=false")?;
     }
-    let watch = &|period, _| watch(&platters, period);
+    let watch = &|period, nodes| watch(&platters, period, nodes * setting.disks);
     verdicts.extend(Trial { setting, cluster: &cluster, stock: &stock, watch }.run()?);
     Ok(verdicts)
 }
@@ -128,20 +134,30 @@ pub fn on_the_model(rig: &Rig) -> Result<Vec<Verdict>> {
     Ok(verdicts)
 }
 
-/// Says where the time of the disks goes for a `period`.
-fn watch(platters: &Platters, period: Duration) -> Result<Vec<Verdict>> {
-    let names =
-        ["clock_s", "seek_s", "rotation_s", "transfer_s", "read_bytes", "written_bytes", "late"];
-    let before = platters.counters(names)?;
+/// Says where the time of the first so many `disks` goes for a `period`.
+fn watch(platters: &Platters, period: Duration, disks: usize) -> Result<Vec<Verdict>> {
+    let names = [
+        "clock_s",
+        "seek_s",
+        "rotation_s",
+        "transfer_s",
+        "read_bytes",
+        "written_bytes",
+        "late",
+        "reads",
+        "writes",
+    ];
+    let before = platters.counters(names, disks)?;
     sleep(period);
-    let after = platters.counters(names)?;
-    let [_, seek, rotation, transfer, read, written, late] =
+    let after = platters.counters(names, disks)?;
+    let [_, seek, rotation, transfer, read, written, late, reads, writes] =
         std::array::from_fn(|nth| (after[nth] - before[nth]) / (after[0] - before[0]));
     Ok(vec![
         Verdict::figure(
             "ms of a disk's second, as seek+rotation+transfer",
             format!("{:.0}+{:.0}+{:.0}", 1e3 * seek, 1e3 * rotation, 1e3 * transfer),
         ),
+        Verdict::figure("reads+writes a second", format!("{reads:.0}+{writes:.0}")),
         Verdict::figure("MB/s read+written", format!("{:.0}+{:.0}", read / 1e6, written / 1e6)),
         Verdict::at_most("TB a year", (read + written) * SECONDS_A_YEAR / 1e12, 550.0),
         Verdict::figure("answers a second that a busy machine made late", format!("{late:.2}")),
@@ -203,6 +219,10 @@ impl Setting {
         options += " --set storage.rotational=true";
         if self.flash_percent > 0.0 {
             options += &format!(" --flash-cache-size {}", of_live(self.flash_percent));
+        }
+        if self.flash_log_percent > 0.0 {
+            let mib = (disk_bytes as f64 * self.flash_log_percent / 100.0) as u64 >> 20;
+            options += &format!(" --flash-log-size {mib}MiB");
         }
         if self.like_16tb {
             options += &format!(" --extent-size {extent_bytes}");

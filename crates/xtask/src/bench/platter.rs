@@ -30,11 +30,11 @@ impl Platters {
         self.call("timing", "on").map(drop)
     }
 
-    /// Each of the counters with these `names`, summed over the disks.
-    pub fn counters<const N: usize>(&self, names: [&str; N]) -> Result<[f64; N]> {
+    /// Each of the counters with these `names`, summed over the first `count` disks.
+    pub fn counters<const N: usize>(&self, names: [&str; N], count: usize) -> Result<[f64; N]> {
         let lines = self.call("stats", "")?;
         let disks: Vec<Value> =
-            lines.lines().map(serde_json::from_str).collect::<Result<_, _>>()?;
+            lines.lines().take(count).map(serde_json::from_str).collect::<Result<_, _>>()?;
         Ok(names.map(|name| disks.iter().filter_map(|disk| disk[name].as_f64()).sum()))
     }
 

@@ -54,9 +54,14 @@ impl Report {
             self.rate_in(seconds.clone()) * self.seconds(seconds.clone()).count() as f64;
         let share = 0.99 * (succeeded + failed) / succeeded;
         let [get, put] = ["get_first_byte", "small_put"]
-            .map(|timing| quantile_ms(&self.latencies(timing, seconds.clone()), share));
+            .map(|timing| self.quantile_ms(timing, seconds.clone(), share));
         let target = "p99 of gets, puts, ms: under 50, 100";
         Verdict::new(target, format!("{get:.1}, {put:.1}"), get < 50.0 && put < 100.0)
+    }
+
+    /// The time within which `share` of the requests that were due in `seconds`, and succeeded, ended.
+    pub fn quantile_ms(&self, timing: &str, seconds: Range<usize>, share: f64) -> f64 {
+        quantile_ms(&self.latencies(timing, seconds), share)
     }
 
     pub fn mean_ms(&self, timing: &str) -> f64 {
