@@ -76,6 +76,7 @@ that passed all its tests could still lose data.
 | [Versioning through S3](versioning-through-s3.md) | Only an owner destroys an old version, and old versions are never public. A check of rights in the frontend alone lost a race with suspending. |
 | [Only an operator moves the time](only-an-operator-moves-the-time.md) | No leap is believed. A second count, which takes in outages, keeps puts going and bounds default retentions. |
 | [Expiring objects](expiring-objects.md) | An index proposes, and a claim checks that nothing has changed. One claim deletes many versions, and a batch of claims shares its flushes. Removing a rule takes a fence. |
+| [Batches of deletes](batches-of-deletes.md) | Up to 127 versions of one key share the claim that expiry uses |
 | [Encryption at rest](encryption.md) | Frames of AES-GCM above the register. The cluster's keys are in every disk's catalog, and only keys that must be erasable are objects. |
 | [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
 | [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |

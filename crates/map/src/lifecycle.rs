@@ -21,6 +21,11 @@ pub struct Lifecycle(pub Arc<[LifecycleRule]>);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LifecycleRevision(u64);
 
+impl LifecycleRevision {
+    /// No bucket's rules have it. It stands for deletes that a client has asked for.
+    pub const OF_A_CLIENT: Self = Self(u64::MAX);
+}
+
 /// What is to expire, and when.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LifecycleRule {

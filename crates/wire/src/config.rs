@@ -173,4 +173,9 @@ impl Config {
     pub fn copy_timeout(&self, bytes: u64) -> Duration {
         self.quorum_timeout + Duration::from_millis(bytes / SLOWEST_COPY_BYTES_PER_MS)
     }
+
+    /// The most versions that one claim deletes. It must fit in a window, at 100 bytes for each.
+    pub fn versions_a_claim(&self) -> usize {
+        (self.window_bytes / 100).clamp(1, 127) as usize
+    }
 }

@@ -112,11 +112,14 @@ async fn a_get_does_not_wait_for_the_flush_of_a_newer_version() {
     assert_eq!(stage.get("k").await, Ok(body(3, 100)));
 }
 
+fn numbered(counter: u64) -> Version {
+    Version { counter, writer: xxh3_64(&counter.to_le_bytes()), ..Version::default() }
+}
+
 /// Gives `store` so many empty objects, each under the key that its version has.
 async fn fill(store: &Handle, count: u64, key_of: impl Fn(Version) -> Key) {
     let put = |counter: u64| {
-        let version =
-            Version { counter, writer: xxh3_64(&counter.to_le_bytes()), ..Version::default() };
+        let version = numbered(counter);
         let (attributes, metadata) = Default::default();
         store.put(Header { key: key_of(version), version, attributes, metadata }, Vec::new())
     };
@@ -150,6 +153,26 @@ async fn a_name_with_100_000_versions_costs_what_one_with_two_does() {
     };
     let [long, short] = [cost(&stage, undo("long")).await, cost(&stage, undo("short")).await];
     assert_eq!((long.calls["Scan"], long.reads), (short.calls["Scan"], short.reads));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_deletes_a_thousand_versions_of_one_name_with_as_few_claims_as_expiry() {
+    let stage = with_history(1000).await;
+    stage.put("long", &body(1, 100)).await.unwrap();
+    let ids = Vec::from_iter((0..1000).map(|it| VersionId::Own(Position::of(numbered(it)))));
+    let delete_all = async || {
+        let mut outcomes = Vec::new();
+        while outcomes.len() < ids.len() {
+            let (bypass, rest) = (Bypass::default(), &ids[outcomes.len()..]);
+            outcomes.extend(
+                stage.client.delete_first_versions(bypass, &stage.bucket, "long", rest).await,
+            );
+        }
+        outcomes.into_iter().filter_map(Result::unwrap).count()
+    };
+    let cost = cost(&stage, async { assert_eq!(delete_all().await, 1000) }).await;
+    assert_eq!(cost.calls["Commit"], 3 * (1000 + 25 * 2), "{cost:?}");
+    assert_eq!((delete_all().await, stage.get("long").await), (0, Ok(body(1, 100))));
 }
 
 /// What it takes to expire all but the current versions.

@@ -205,7 +205,8 @@ impl Registers {
         seated.collect()
     }
 
-    fn has_a_nearly_full_member(&self, route: &Route) -> bool {
+    /// Whether one has said so, in its last answer.
+    pub fn has_a_nearly_full_member(&self, route: &Route) -> bool {
         members(route).any(|seat| self.node.health.is_nearly_full(route.disks[seat].disk))
     }
 

@@ -109,23 +109,66 @@ impl Operations {
         places: Vec<usize>,
         bypass: Bypass,
     ) -> Vec<(usize, Outcome)> {
-        let (mut outcomes, mut obstacle) = (Vec::new(), None::<S3Error>);
+        let (mut outcomes, mut allowed) = (Vec::new(), Vec::new());
         for place in places {
-            let outcome = match (&listed[place], &obstacle) {
-                (Err(error), _) | (_, Some(error)) => Err(repeated(error)),
-                (Ok((it, precondition)), None) => {
-                    self.delete(permit, *it, precondition, bypass).await
-                }
-            };
+            match &listed[place] {
+                Ok(entry) => allowed.push((place, entry)),
+                Err(error) => outcomes.push((place, Err(repeated(error)))),
+            }
+        }
+        let (places, entries): (Vec<_>, Vec<_>) = allowed.into_iter().unzip();
+        let mut done = Vec::new();
+        while done.len() < entries.len() {
+            done.extend(self.delete_first(permit, &entries[done.len()..], bypass).await);
             // Each of the rest would wait as long, to fail in the same way.
-            if let Err(error) = &outcome
+            if let Some(Err(error)) = done.last()
                 && is_outage(error)
             {
-                obstacle = Some(repeated(error));
+                let obstacle = repeated(error);
+                done.resize_with(entries.len(), || Err(repeated(&obstacle)));
             }
-            outcomes.push((place, outcome));
         }
+        outcomes.extend(places.into_iter().zip(done));
         outcomes
+    }
+
+    /// Deletes the first of `entries`, which are all of one key, and as many of the next as can go with it.
+    async fn delete_first(
+        &self,
+        permit: &Permit,
+        entries: &[&(Address<'_>, Precondition)],
+        asked: Bypass,
+    ) -> Vec<Outcome> {
+        let (coordinator, bucket, (first, precondition)) =
+            (&self.coordinator, permit.bucket(), entries[0]);
+        let plain_id = |(address, precondition): &&(Address, Precondition)| {
+            address.version_id.filter(|_| precondition.condition().is_none())
+        };
+        let ids = Vec::from_iter(entries.iter().map_while(plain_id));
+        let mut ids = coordinator.sharing_a_claim(bucket, first.name, &ids);
+        let bypass = self.allowed_bypass(permit, *first, asked);
+        let is_alike = |&id: &VersionId| {
+            let address = Address { version_id: Some(id), ..*first };
+            permit.check_deletion(coordinator, address).is_ok()
+                && permit.owns(coordinator, address, "DeleteObject")
+                && self.allowed_bypass(permit, address, asked) == bypass
+        };
+        ids = &ids[..map_in_slices(ids, is_alike).await.into_iter().take_while(|&it| it).count()];
+        if ids.len() < 2 {
+            return vec![self.delete(permit, *first, precondition, asked).await];
+        }
+        let delete = Box::pin(coordinator.delete_first_versions(bypass, bucket, first.name, ids));
+        let deleted = delete.await.into_iter();
+        deleted.map(|it| Ok(it.or_s3_error()?.and_then(|it| it.marker))).collect()
+    }
+
+    /// As much of what was `asked` as the sender may pass at `address`.
+    fn allowed_bypass(&self, permit: &Permit, address: Address<'_>, asked: Bypass) -> Bypass {
+        let may = |action| permit.owns(&self.coordinator, address, action);
+        Bypass {
+            governance: asked.governance && may(BYPASS_GOVERNANCE),
+            legal_hold: asked.legal_hold && may("PutObjectLegalHold"),
+        }
     }
 
     /// `bypass` matters only to a delete by id, and passes only what the sender may.
@@ -140,11 +183,7 @@ impl Operations {
         let (bucket, address) =
             (permit.bucket(), self.address_to_change(permit, asked, "DeleteObject").await?);
         let Address { name, version_id } = address;
-        let may = |action| permit.owns(&self.coordinator, address, action);
-        let bypass = Bypass {
-            governance: bypass.governance && may(BYPASS_GOVERNANCE),
-            legal_hold: bypass.legal_hold && may("PutObjectLegalHold"),
-        };
+        let bypass = self.allowed_bypass(permit, address, bypass);
         let sender = self.spare_history(permit, name).await?;
         let is_ambiguous = &AtomicBool::new(false);
         let condition = precondition.condition().map(|holds| {

@@ -2,6 +2,7 @@
 
 mod locks;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -178,6 +179,10 @@ impl Workload {
             Request::GetVersion => {
                 let address = Address { name: &name, version_id: Some(any_id(client, &name)) };
                 client.get(address).await.map(drop)
+            }
+            Request::DeleteVersion if dice::chance(0.3) => {
+                let ids = BTreeSet::from_iter((0..5).map(|_| any_id(client, &name)));
+                client.delete_versions(&name, ids.into_iter().collect()).await
             }
             Request::DeleteVersion => client.delete_version(&name, any_id(client, &name)).await,
             Request::TagVersion => {

@@ -160,7 +160,7 @@ impl Proposer<'_> {
         let decode = |bytes: Bytes| decode(&bytes).or(Err(Error::Damaged));
         let (id, write, expiry) = metadata.map(decode).transpose()?.unwrap_or_default();
         // Nobody may finish this one either. The change of rules has fenced its commits off.
-        if expiry.as_ref().is_some_and(|it| !self.is_under(it.rules))
+        if expiry.as_ref().is_some_and(|it| self.is_withdrawn(it))
             && coordinator.obeys(Rule::WithdrawnExpiriesAreDropped)
         {
             self.surface_unread_claim(self.giver).await?;

@@ -1,4 +1,4 @@
-//! What a claim holds beside its write, if a lifecycle rule is behind it.
+//! What a claim holds beside its write, if a lifecycle rule is behind it or it deletes many versions.
 
 use cairn_map::{LifecycleRevision, Rule};
 use cairn_store::Version;
@@ -12,7 +12,7 @@ use crate::{Error, VersionId, key};
 /// It is stored after the rest of the claim.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Expiry {
-    /// Once the bucket's rules are others, nobody finishes the claim.
+    /// Once the bucket's rules are others, nobody finishes the claim. A client's is always finished.
     pub rules: LifecycleRevision,
     /// Further versions that it deletes, each with the version of its tombstone. They are committed
     /// before the claim's own write, which may delete the marker that hides them.
@@ -31,6 +31,11 @@ impl Proposer<'_> {
     pub fn is_under(&self, rules: LifecycleRevision) -> bool {
         let map = self.coordinator.node.peek_map();
         key::bucket_of(self.key).and_then(|id| map.lifecycle_revision(id)) == Some(rules)
+    }
+
+    /// Whether nobody may finish a claim with this `expiry`.
+    pub(super) fn is_withdrawn(&self, expiry: &Expiry) -> bool {
+        expiry.rules != LifecycleRevision::OF_A_CLIENT && !self.is_under(expiry.rules)
     }
 
     /// Takes the removals that are done out of `claim`, and gives the progress of it all. If its own

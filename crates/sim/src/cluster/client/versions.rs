@@ -3,9 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_bench::history::{Action, Condition, Outcome};
-use cairn_cluster::{Address, ByteRange, Error, ListQuery, ListedVersion, ObjectInfo, VersionId};
+use cairn_cluster::{
+    Address, ByteRange, Deletion, Error, ListQuery, ListedVersion, ObjectInfo, VersionId,
+};
 use cairn_map::{Setting, Versioning};
 use cairn_model::versions::{Content, Mode, Tags, Version};
+use futures::FutureExt;
+use futures::future::join_all;
 
 use super::record::is_refusal;
 use super::{Client, send_body};
@@ -45,42 +49,75 @@ impl Client {
         name: &str,
         id: VersionId,
     ) -> impl Future<Output = Result<(), Error>> + use<> {
+        self.delete_versions(name, vec![id])
+    }
+
+    /// Deletes versions for good, with as few claims as it can. It stops after a claim with an error.
+    pub fn delete_versions(
+        &self,
+        name: &str,
+        mut ids: Vec<VersionId>,
+    ) -> impl Future<Output = Result<(), Error>> + use<> {
         let name = name.to_owned();
         self.ask(async move |client, node| {
-            let (history, register) = (&client.world.history, client.register(&name, id));
-            let (start, remove) =
-                (history.tick(), |found| Some(Request::Remove(model_id(id), found)));
-            let line = client.line(&name, start, remove(None));
-            let ticket =
-                history.begin_write(client.node, &register, Action::Delete(Outcome::Unknown));
-            let delete = node.delete_version_past(client.bypass, &client.bucket, &name, id, None);
-            let address = Address { name: &name, version_id: Some(id) };
-            let deleted = client.waiving(address, client.bypass, delete).await;
-            // A null version may have been put again by now.
-            if deleted.is_ok() && id != VersionId::Null {
-                client.note_lock(&register, None, None);
+            while !ids.is_empty() {
+                let taken = {
+                    let delete =
+                        node.delete_first_versions(client.bypass, &client.bucket, &name, &ids);
+                    let delete = delete.shared();
+                    let each = ids.iter().enumerate().map(|(place, &id)| {
+                        // What is left for the next claim is entered as refused.
+                        let own = move |all: Vec<_>| {
+                            all.get(place).copied().unwrap_or(Err(Error::Conflict))
+                        };
+                        client.record_removal(&name, id, delete.clone().map(own))
+                    });
+                    join_all(each).await;
+                    delete.await.into_iter().collect::<Result<Vec<_>, _>>()?
+                };
+                trace::add(
+                    "deletes that shared a claim",
+                    (taken.iter().flatten().count() > 1).into(),
+                );
+                ids.drain(..taken.len());
             }
-            tracing::info!("{name}: the delete of {:?} gives {deleted:?}", model_id(id));
-            match deleted {
-                Ok(Some(deletion)) => {
-                    history.acknowledge(ticket, deletion.version);
-                    oracle::check_acknowledgement(&client.world, &register, deletion.version);
-                    let marker = |id| Version { id: model_id(id), content: Content::Marker };
-                    line.describe(remove(
-                        deletion.marker.map(|id| Sight::Exists(marker(id), None)),
-                    ));
-                    trace::count("acknowledged deletes by id");
-                }
-                Ok(None) => {
-                    history.fail(ticket, true);
-                    history.read(client.node, &register, start, None);
-                    line.describe(remove(Some(Sight::Missing(model_id(id)))));
-                }
-                Err(error) => history.fail(ticket, is_refusal(error)),
-            }
-            client.conclude(&line, &deleted);
-            deleted.map(drop)
+            Ok(())
         })
+    }
+
+    async fn record_removal(
+        &self,
+        name: &str,
+        id: VersionId,
+        delete: impl Future<Output = Result<Option<Deletion>, Error>>,
+    ) {
+        let (history, register) = (&self.world.history, self.register(name, id));
+        let (start, remove) = (history.tick(), |found| Some(Request::Remove(model_id(id), found)));
+        let line = self.line(name, start, remove(None));
+        let ticket = history.begin_write(self.node, &register, Action::Delete(Outcome::Unknown));
+        let address = Address { name, version_id: Some(id) };
+        let deleted = self.waiving(address, self.bypass, delete).await;
+        // A null version may have been put again by now.
+        if deleted.is_ok() && id != VersionId::Null {
+            self.note_lock(&register, None, None);
+        }
+        tracing::info!("{name}: the delete of {:?} gives {deleted:?}", model_id(id));
+        match deleted {
+            Ok(Some(deletion)) => {
+                history.acknowledge(ticket, deletion.version);
+                oracle::check_acknowledgement(&self.world, &register, deletion.version);
+                let marker = |id| Version { id: model_id(id), content: Content::Marker };
+                line.describe(remove(deletion.marker.map(|id| Sight::Exists(marker(id), None))));
+                trace::count("acknowledged deletes by id");
+            }
+            Ok(None) => {
+                history.fail(ticket, true);
+                history.read(self.node, &register, start, None);
+                line.describe(remove(Some(Sight::Missing(model_id(id)))));
+            }
+            Err(error) => history.fail(ticket, is_refusal(error)),
+        }
+        self.conclude(&line, &deleted);
     }
 
     /// Gives a version, or else the current one, tags that no other has.

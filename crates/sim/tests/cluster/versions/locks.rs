@@ -61,6 +61,23 @@ impl Stage {
     }
 }
 
+/// Were its claim dropped, a late commit would delete a version that has been locked since.
+#[test]
+fn an_interrupted_batch_of_deletes_is_finished_before_one_of_its_versions_can_be_locked() {
+    let scene = async |stage: Stage| {
+        let [first, second] = [stage.add_lockable().await, stage.add().await];
+        let kept = stage.add().await;
+        let commits = stage.hold_for(first.id, [A, B, C], "Commit");
+        let batch = stage.client(WRITER).delete_versions(KEY, vec![first.id, second.id]);
+        assert!(batch.await.is_err() && commits.caught() >= 3);
+        assert_eq!(stage.lock(first.id, LegalHold(true)).await, Err(Error::NoSuchVersion));
+        commits.release();
+        stage.expect_in_the_end(second.id, None).await?;
+        stage.expect_in_the_end(kept.id, Some(kept.value)).await
+    };
+    holds_with(with_locks, scene);
+}
+
 #[test]
 fn of_a_delete_and_a_hold_that_race_exactly_one_succeeds() {
     let scene = async |stage: Stage| {

@@ -16,10 +16,6 @@ use crate::message::Refusal;
 use crate::node::calendar::TrustedTime;
 use crate::{Error, ObjectInfo, pieces};
 
-/// The most versions that one claim deletes. It must also fit in a window, at so many bytes for each.
-const CLAIM_VERSIONS: u64 = 127;
-const REMOVAL_BYTES: u64 = 100;
-
 /// So many versions are gathered at once, or as many as are found in this time.
 pub struct Turn {
     pub versions: usize,
@@ -151,8 +147,7 @@ impl<'a> Search<'a> {
         }
         match rule {
             Some(rule) => {
-                let most = CLAIM_VERSIONS.min(self.disk.node.config.window_bytes / REMOVAL_BYTES);
-                if name.old.versions.len() as u64 >= most {
+                if name.old.versions.len() >= self.disk.node.config.versions_a_claim() {
                     let noted_for = name.old.noted_for;
                     self.propose_old(name, name.old.beneath);
                     name.old.noted_for = noted_for;
