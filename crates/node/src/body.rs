@@ -27,7 +27,7 @@ use crate::{ByteRange, Config, Error, Instant, Node};
 /// How many windows are asked for before they are needed.
 const READ_AHEAD: usize = 2;
 /// The same from a disk that seeks, while memory is plentiful. It reads so many with one seek.
-const LONG_READ_AHEAD: usize = 5;
+const LONG_READ_AHEAD: usize = 9;
 /// Memory for bodies is plentiful while less than one part in so many is in use.
 const PLENTY_SHARE: u64 = 4;
 /// A shorter body is not worth a change of source, which wastes what was read ahead.

@@ -38,6 +38,7 @@ struct Move {
     done: usize,
     /// Where the next copies go.
     end: Place,
+    bytes: u32,
     written: Dependency,
 }
 
@@ -155,10 +156,7 @@ impl Store {
         } else if !self.gc.scanner.stretch.is_empty() {
             self.gc.ticks_in_doubt = 0;
             self.copy_live_chunks()
-        } else if self.gc.awaits_tick
-            || self.gc.moves.len() >= MOVES_IN_FLIGHT
-            || self.should_gc_pause()
-        {
+        } else if self.gc.awaits_tick || self.has_enough_moves() || self.should_gc_pause() {
             false
         } else if self.gc.scanner.at.is_some() {
             self.continue_scan(Purpose::Gc);
@@ -166,6 +164,15 @@ impl Store {
         } else {
             self.choose_any_victim()
         }
+    }
+
+    /// A busy hard disk puts off the writes of moves for seconds. If they filled the window, every
+    /// put would wait as long.
+    fn has_enough_moves(&self) -> bool {
+        let (moves, scheduler) = (&self.gc.moves, &self.medium.scheduler);
+        let unwritten = moves.iter().filter(|moved| !scheduler.is_durable(moved.written));
+        let bytes = unwritten.map(|moved| u64::from(moved.bytes));
+        moves.len() >= MOVES_IN_FLIGHT || (self.seeks() && scheduler.is_worth_a_flush(bytes.sum()))
     }
 
     /// Leaves the stretch where it is, until the fault has passed or a repair has replaced the
@@ -232,8 +239,9 @@ impl Store {
             self.note_gc(chunks.len());
             self.stats.moved_bytes += u64::from(bytes);
         }
-        self.gc.moves.push_back(Move { chunks, done: 0, end: start.plus(padded), written });
-        self.gc.head = Some(start.plus(padded));
+        let end = start.plus(padded);
+        self.gc.moves.push_back(Move { chunks, done: 0, end, bytes: padded, written });
+        self.gc.head = Some(end);
         true
     }
 

@@ -7,6 +7,9 @@ use super::timings::Timings;
 use super::*;
 use crate::place::ExtentId;
 use crate::scheduler::{Dependency, Notice, Read, Scheduler};
+use crate::tuning::BACKGROUND_RUNS;
+
+mod long_runs;
 
 const SECTOR: u64 = 4096;
 const MIB: u64 = 1 << 20;
@@ -28,7 +31,7 @@ struct Bench {
     scheduler: Scheduler<u64, u64>,
     hdd: Hdd<Io>,
     now: Duration,
-    timer: Option<(Duration, IoId)>,
+    timers: BTreeMap<Duration, IoId>,
     /// Every request that the drive was given.
     sent: Vec<Io>,
     /// What has been read, or has become durable, by where it starts.
@@ -43,9 +46,9 @@ impl Bench {
     }
 
     fn with(policy: WritePolicy, config: &Config) -> Self {
-        let (now, timer, sent, done, bad_sector, last_read) = Default::default();
+        let (now, timers, sent, done, bad_sector, last_read) = Default::default();
         let (scheduler, hdd) = (Scheduler::new(config, DISK_BYTES), Hdd::new(DISK_BYTES, policy));
-        Self { scheduler, hdd, now, timer, sent, done, bad_sector, last_read }
+        Self { scheduler, hdd, now, timers, sent, done, bad_sector, last_read }
     }
 
     /// One that has just been kept busy by gets, and is idle now.
@@ -107,7 +110,7 @@ impl Bench {
     fn submit(&mut self) {
         while let Some(io) = self.scheduler.poll_io() {
             if let Command::Yield(rest) = io.command {
-                assert!(self.timer.replace((self.now + rest, io.id)).is_none());
+                assert!(self.timers.insert(self.now + rest, io.id).is_none());
             } else {
                 self.sent.push(io.clone());
                 self.hdd.push(self.now, io.clone(), io);
@@ -119,10 +122,11 @@ impl Bench {
     fn step(&mut self) {
         self.submit();
         let completion = loop {
-            let events = self.hdd.next_event().into_iter().chain(self.timer.map(|it| it.0));
+            let events =
+                self.hdd.next_event().into_iter().chain(self.timers.keys().next().copied());
             self.now = events.min().expect("a completion is coming").max(self.now);
-            if let Some((_, id)) = self.timer.take_if(|it| it.0 <= self.now) {
-                break Completion { id, result: Ok(Bytes::new()) };
+            if let Some(timer) = self.timers.first_entry().filter(|it| *it.key() <= self.now) {
+                break Completion { id: timer.remove(), result: Ok(Bytes::new()) };
             } else if let Some(io) = self.hdd.poll(self.now) {
                 break Completion { id: io.id, result: self.outcome(&io.command) };
             }
@@ -235,25 +239,10 @@ fn reads_from_the_drives_buffer_hide_a_hard_disk_unless_it_is_declared() {
 #[test]
 fn the_drive_gets_a_few_first_reads_to_sort_and_no_long_run_beside_them() {
     let mut bench = Bench::new(POLICIES[0]);
-    bench.read(SECTOR, SECTOR, Priority::Bulk, Activity::Get);
+    bench.read(LOG, SECTOR, Priority::Bulk, Activity::Get);
     let gets: Vec<_> = (0..20).map(|_| bench.get()).collect();
     bench.submit();
     assert_eq!(bench.starts(), gets[..DEPTH]);
-}
-
-#[test]
-fn long_runs_go_one_at_a_time_and_housekeeping_last() {
-    let mut bench = Bench::new(POLICIES[0]);
-    let places @ [body, bulk, gc, scrub, lazy] = [1, 2, 3, 4, 5].map(scattered);
-    bench.write(lazy, SECTOR, Priority::Background);
-    bench.read(scrub, SECTOR, Priority::Background, Activity::Scrub);
-    bench.read(gc, SECTOR, Priority::Background, Activity::Gc);
-    bench.write(body, SECTOR, Priority::Bulk);
-    bench.read(bulk, SECTOR, Priority::Bulk, Activity::Get);
-    bench.submit();
-    assert_eq!(bench.starts(), [body]);
-    bench.finish();
-    assert_eq!(bench.starts(), places);
 }
 
 #[test]
@@ -406,7 +395,7 @@ fn a_bad_sector_fails_only_the_read_that_it_is_in() {
 fn a_get_shares_a_read_in_flight_unless_its_bytes_have_been_written_since() {
     for (written_at, reads) in [(LOG, 1), (SECTOR, 2)] {
         let mut bench = Bench::new(POLICIES[0]);
-        bench.read(0, MIB, Priority::Foreground, Activity::Get);
+        bench.read(0, MIB / 2, Priority::Foreground, Activity::Get);
         bench.write(written_at, SECTOR, Priority::Foreground);
         bench.submit();
         let id = bench.sent.iter().find(|io| io.activity == Activity::Commit).unwrap().id;
@@ -488,9 +477,9 @@ fn a_disk_that_is_short_of_room_collects_sooner_and_not_behind_its_long_gets() {
     let gets_before = |priority| {
         let mut bench = Bench::new(WritePolicy::WriteThrough);
         (1..=100).for_each(|nth| bench.read(scattered(nth), SECTOR, Priority::Bulk, Activity::Get));
-        bench.read(0, SECTOR, priority, Activity::Gc);
+        bench.read(DISK_BYTES - SECTOR, SECTOR, priority, Activity::Gc);
         bench.finish();
-        bench.starts().iter().position(|&start| start == 0).unwrap()
+        bench.starts().iter().position(|&start| start == DISK_BYTES - SECTOR).unwrap()
     };
     let (short, ample) = (gets_before(Priority::Bulk), gets_before(Priority::Background));
     assert!(short < ample && ample < 100, "{short}, {ample}");
