@@ -237,4 +237,5 @@ Only the first three entries were measured with the present rules for safety, or
 | [What the operator is told](what-the-operator-is-told.md) | One judgement feeds `status`, the metrics and the alerts. |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | 2 to 3% of processor time. |
 | [What the fixes cost together](what-the-fixes-cost-together.md) | No throughput. Large puts on full hard disks had a longer tail. |
+| [Where a disk's log on flash lies](wiring-the-log-on-flash.md) | Files are named by their areas, a clean stop empties them, and only an operator gives one up. |
 | [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md) | One excuse and two scenes were weaker, and three arguments are no proof. |

@@ -26,6 +26,7 @@ pub use admin::api::{
     Command, DiskState, DiskStatus, Done, KeyStatus, NodeJobs, NodeStatus, Status, Target,
 };
 pub use admin::{READY_PATH, WHOLE_PATH};
+pub use daemon::FlashLog;
 pub use manifest::{Manifest, ManifestNode};
 pub use operator::AdminClient;
 pub use remote_registry::RemoteRegistry;

@@ -69,6 +69,14 @@ pub struct SetupArgs {
     /// The folder of that file. {name} stands for the node's name [default: --state-dir]
     #[arg(long, value_name = "PATH", requires = "flash_cache_size")]
     flash_cache_dir: Option<String>,
+    // Off by default: see `Storage::flash_log_dir`, and `journal/wiring-the-log-on-flash.md`.
+    /// A folder on flash for the disks' logs, which hard disks should have. {name} stands for the
+    /// node's name
+    #[arg(long, value_name = "PATH")]
+    flash_log_dir: Option<String>,
+    /// How much of it each disk gets [default: 1.5GiB for 16 TB, and at most 1% of the disk]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
+    flash_log_size: Option<ByteSize>,
     /// The S3 port of hosts that name none. The next two are used too
     #[arg(long, value_name = "P", default_value_t = 9000)]
     port: u16,
@@ -320,11 +328,16 @@ fn draft(args: &SetupArgs, site: &Site, machine: &Machine, machines: usize) -> D
     draft.set("secret_file", SECRET_FILE);
     draft.set("admin_token_file", TOKEN_FILE);
     draft.set("disks", args.disks.iter().map(own).collect::<Vec<_>>());
-    if let Some(size) = args.flash_cache_size {
-        draft.set("storage.flash_cache_size", format!("{}B", size.0));
-    }
-    if let Some(folder) = &args.flash_cache_dir {
-        draft.set("storage.flash_cache_dir", own(folder));
+    for (kind, size, folder) in [
+        ("cache", args.flash_cache_size, &args.flash_cache_dir),
+        ("log", args.flash_log_size, &args.flash_log_dir),
+    ] {
+        if let Some(size) = size {
+            draft.set(&format!("storage.flash_{kind}_size"), format!("{}B", size.0));
+        }
+        if let Some(folder) = folder {
+            draft.set(&format!("storage.flash_{kind}_dir"), own(folder));
+        }
     }
     draft.listen(machine.ip, machine.port);
     if site.certifies() {

@@ -12,8 +12,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use cairn_disk::{
-    Activity, Command, Completion, Control, Device, Disk, Faults, Interface, Io, IoError, IoId,
-    OpenError, Options, Priority, Profile, SECTOR_BYTES, Sink, open,
+    Activity, Command, Completion, Control, Device, Disk, FLASH_OFFSET, Faults, Interface, Io,
+    IoError, IoId, OpenError, Options, Priority, Profile, SECTOR_BYTES, Sink, open,
+    open_with_flash,
 };
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use seccompiler::{
@@ -22,6 +23,8 @@ use seccompiler::{
 };
 
 const SECTORS: usize = 2048;
+const FLASH: usize = FLASH_OFFSET as usize / SECTOR_BYTES;
+const FLASH_BYTES: u64 = 1 << 20;
 const PLAIN: Options = Options {
     create_bytes: Some((SECTORS * SECTOR_BYTES) as u64),
     faults: false,
@@ -50,6 +53,16 @@ impl Scratch {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("disk");
         Self { disk: open(&path, options).unwrap(), path, _folder: folder }
+    }
+
+    /// Its flash area, which has the identity 1, is in the same folder.
+    fn with_flash(options: &Options) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("disk");
+        let disk = open_with_flash(&path, folder.path(), options).unwrap();
+        disk.tend_flash(FLASH_BYTES).unwrap();
+        disk.name_flash(1, FLASH_BYTES);
+        Self { disk, path, _folder: folder }
     }
 
     fn submit(&self, commands: impl IntoIterator<Item = Command>) -> mpsc::Receiver<Completion> {
@@ -409,4 +422,55 @@ fn on_a_file_system_without_direct_io_the_page_cache_serves_as_well() {
         .output()
         .expect("unshare, from util-linux");
     assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 5 passed"), "{output:?}");
+}
+
+#[test]
+fn a_flash_area_is_a_locked_file_that_has_its_room_and_takes_none_of_the_platters_time() {
+    for options in EVERY_KIND {
+        let scratch = Scratch::with_flash(&options);
+        let before = scratch.disk.usage();
+        for command in [write(FLASH + 1, 7), Command::FlushFlash] {
+            scratch.run(command).unwrap();
+        }
+        assert_eq!(scratch.disk.usage(), before);
+        assert_eq!(scratch.run_all([read(1), read(FLASH + 1)]), [filled(0), filled(7)]);
+        let file = File::open(scratch.disk.flash_file().unwrap()).unwrap();
+        assert!(file.try_lock_shared().is_err());
+        assert!(file.metadata().unwrap().blocks() * 512 >= FLASH_BYTES);
+        let beyond = read(FLASH + FLASH_BYTES as usize / SECTOR_BYTES);
+        assert!(scratch.run(beyond).unwrap_err().is_of_flash());
+    }
+}
+
+#[test]
+fn a_flush_of_the_platter_leaves_writes_to_flash_open_to_a_power_cut() {
+    let scratch = Scratch::with_flash(&FAULTY);
+    let is_always_kept = |flush: Command| {
+        (1..200).all(|fill| {
+            scratch.run(write(FLASH, fill)).unwrap();
+            scratch.run(flush.clone()).unwrap();
+            let left = std::fs::read(scratch.disk.flash_file().unwrap()).unwrap();
+            scratch.run(Command::FlushFlash).unwrap();
+            left[..SECTOR_BYTES] == filled(fill)
+        })
+    };
+    assert_eq!([Command::Flush, Command::FlushFlash].map(is_always_kept), [false, true]);
+}
+
+#[test]
+fn only_a_flash_area_that_was_emptied_gives_its_file_to_the_next() {
+    for is_emptied in [false, true] {
+        let (scratch, zeros) = (Scratch::with_flash(&PLAIN), filled(0));
+        let disk = &scratch.disk;
+        scratch.run(write(FLASH + 1, 1)).unwrap();
+        disk.release_flash(is_emptied);
+        assert_eq!(disk.is_flash_fit(), Some(false));
+        disk.tend_flash(FLASH_BYTES).unwrap();
+        assert_eq!(disk.is_flash_fit(), Some(true));
+        disk.name_flash(2, FLASH_BYTES);
+        scratch.run(write(FLASH + 1, 2)).unwrap();
+        disk.name_flash(1, FLASH_BYTES);
+        let first = scratch.run(read(FLASH + 1)).unwrap();
+        assert_eq!(first, if is_emptied { zeros } else { filled(1) });
+    }
 }

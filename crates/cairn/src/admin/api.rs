@@ -128,6 +128,11 @@ pub enum Command {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         give_up: Vec<String>,
     },
+    /// Opens the disks of a node that miss their logs on flash without them, as old disks
+    GiveUpFlash {
+        /// The node's name
+        node: String,
+    },
     /// Moves everything off disks, keeping three copies all the while
     Drain(Target),
     /// Stops draining disks, and lets them fill again
@@ -502,6 +507,9 @@ pub struct DiskStatus {
     pub capacity_bytes: Option<u64>,
     /// How far its scrub has come, if one is under way.
     pub scrubbed_percent: Option<u8>,
+    /// Its log, if it serves and has that on flash.
+    #[serde(default)]
+    pub flash_log: Option<crate::FlashLog>,
     /// Its part in [`Status::removed_buckets`].
     #[serde(skip)]
     pub(super) kept: Vec<cairn_cluster::KeptBucket>,

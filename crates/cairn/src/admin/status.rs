@@ -145,6 +145,7 @@ async fn node_status(
         used_bytes: None,
         capacity_bytes: None,
         scrubbed_percent: None,
+        flash_log: None,
         old_uploads: OldUploads::default(),
         disputes: Vec::new(),
         kept: Vec::new(),
@@ -173,6 +174,7 @@ fn shortest_first(name: &str) -> (usize, String) {
 
 fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
     let scrubbed_percent = seen.as_ref().and_then(|seen| seen.scrubbed_percent);
+    let flash_log = seen.as_ref().and_then(|seen| seen.flash_log.clone());
     let old_uploads = seen.as_ref().map(|seen| seen.old_uploads).unwrap_or_default();
     let disputes = seen.iter().flat_map(|seen| seen.disputes.clone()).collect();
     let kept = seen.iter().flat_map(|seen| seen.kept.clone()).collect();
@@ -202,6 +204,7 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
         used_bytes,
         capacity_bytes,
         scrubbed_percent,
+        flash_log,
         old_uploads,
         disputes,
         kept,

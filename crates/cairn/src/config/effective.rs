@@ -78,6 +78,11 @@ fn settings(config: &Config) -> Vec<(String, Option<Value>)> {
         ("storage.flash_cache_size", size(storage.flash_cache_size.unwrap_or_default().0)),
         ("storage.flash_cache_dir", plain(config.flash_cache_dir())),
         ("storage.flash_cache_write_rate", size(data_path.flash_write_bytes_per_second)),
+        (
+            "storage.flash_log_dir",
+            storage.wants_flash_logs().then(|| config.flash_log_dir()).and_then(plain),
+        ),
+        ("storage.flash_log_size", storage.flash_log_size.and_then(|it| size(it.0))),
         ("storage.index_cache_size", size(storage.store(config.disks.len()).index_cache_bytes)),
         ("storage.transfer_memory", size(data_path.transfer_bytes)),
         ("storage.file_size", storage.file_size.and_then(|it| size(it.0))),

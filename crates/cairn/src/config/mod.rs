@@ -3,6 +3,7 @@
 mod certificate;
 mod draft;
 mod effective;
+mod flash_log;
 mod master_keys;
 mod registry;
 mod text;
@@ -104,6 +105,12 @@ pub struct Storage {
     pub flash_cache_dir: Option<PathBuf>,
     #[serde(deserialize_with = "some_capacity")]
     pub flash_cache_write_rate: Option<ByteSize>,
+    /// Puts each disk's log on flash, so that no put waits for a seek. Off by default, as only the
+    /// operator knows where there is flash. Set it if the disks are hard disks. Small puts then take
+    /// a tenth of the time: see `journal/wiring-the-log-on-flash.md`.
+    pub flash_log_dir: Option<PathBuf>,
+    #[serde(deserialize_with = "some_capacity")]
+    pub flash_log_size: Option<ByteSize>,
     #[serde(deserialize_with = "some_capacity")]
     pub index_cache_size: Option<ByteSize>,
     #[serde(deserialize_with = "some_capacity")]
@@ -184,6 +191,7 @@ impl Config {
         })?;
         let files = [&mut config.state_dir, &mut config.secret_file, &mut config.admin_token_file];
         let files = files.into_iter().chain(&mut config.storage.flash_cache_dir);
+        let files = files.chain(&mut config.storage.flash_log_dir);
         let tls = config.tls.iter_mut().flat_map(TlsSettings::paths_mut);
         let files = files.chain(&mut config.access_log_dir).chain(&mut config.master_key_file);
         let files = files.chain(tls).chain(config.registry.paths_mut()).map(|it| (it, false));

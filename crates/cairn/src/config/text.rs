@@ -43,7 +43,7 @@ impl Config {
         let padded = padded.map(|(name, value)| {
             format!("`{name}` of {} is {value:?}, and the blank at its edge counts", self.name)
         });
-        padded.chain(self.certificate_warnings())
+        padded.chain(self.certificate_warnings()).chain(self.flash_log_warning())
     }
 }
 

@@ -68,6 +68,8 @@ pub enum AdminCall {
         /// Whether to read them first.
         anew: bool,
     },
+    /// Lets the disks that miss their logs on flash open without. The node must know the fourth level.
+    GiveUpFlash,
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -91,6 +93,7 @@ impl AdminCall {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
             Self::AdminUrl | Self::CurrentVersion(..) => 3,
             Self::IsFinishing => 1,
+            Self::GiveUpFlash => 90,
             Self::SeenHosts => 3,
             Self::Identify | Self::IsStopping | Self::MemorySnapshots => 3,
             Self::MasterKeys { anew: false } => 3,
@@ -169,8 +172,9 @@ impl Daemon {
                 self.add_disks(Some(path), Format::Anything.into()).await?
             }
             AdminCall::ReplaceDiskGivingUp(path, given_up) => {
-                self.add_disks(Some(path), Leave { format: Format::Anything, given_up }).await?
+                self.add_disks(Some(path), Leave { given_up, ..Format::Anything.into() }).await?
             }
+            AdminCall::GiveUpFlash => self.give_up_flash().await?,
             AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
             AdminCall::IsFinishing => return Ok(self.is_finishing().into()),
             AdminCall::IsStopping => return Ok(self.stopping.get().is_some().into()),

@@ -165,7 +165,7 @@ impl Daemon {
                 .filter(|it| !logged.contains(*it))
                 .for_each(|it| tracing::warn!("{it}"));
             if let Some(host) = self.host.get() {
-                host.set_outside_problems(problems.clone());
+                host.set_outside_problems("certificate", problems.clone());
             }
             logged = problems;
         }

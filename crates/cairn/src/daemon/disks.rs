@@ -16,7 +16,7 @@ use tokio::sync::RwLock;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::Daemon;
+use super::{Daemon, FlashLog};
 use crate::config::Config;
 
 /// A drive that hangs when it is opened must not keep the others from serving.
@@ -68,6 +68,8 @@ pub struct LocalDisk {
     /// What to do about it, if it may be readable and yet hands nothing over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withheld: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub flash_log: Option<FlashLog>,
 }
 
 impl Daemon {
@@ -77,6 +79,10 @@ impl Daemon {
         let opened = join_all(self.config.disks.iter().map(|path| self.open(path, asked))).await;
         let specs = opened.into_iter().flatten();
         specs.map(|spec| DiskSpec { format: spec.format.max(asked), ..spec }).collect()
+    }
+
+    pub(super) fn open_devices(&self) -> Vec<Arc<Disk>> {
+        self.devices.by_path.lock().values().flatten().filter_map(Weak::upgrade).collect()
     }
 
     pub async fn keep_opening_missing_disks(self: Arc<Self>) {
@@ -116,11 +122,12 @@ impl Daemon {
             interface: storage.interface,
         };
         let (owned, is_unasked) = (path.to_owned(), storage.format_unasked);
+        let flash = self.config.flash_log_folder();
         let opening = tokio::task::spawn_blocking(move || {
             if let (true, Some(size_bytes)) = (is_unasked, options.create_bytes) {
                 lengthen(&owned, size_bytes);
             }
-            cairn_disk::open(&owned, &options)
+            cairn_disk::open_with_flash(&owned, &flash, &options)
         });
         let task = opening.abort_handle();
         let opened = match timeout(OPEN_TIMEOUT, opening).await {
@@ -197,6 +204,9 @@ impl Daemon {
             !paths.is_empty(),
             "that is in service already; to start afresh, drain it or declare it lost first"
         );
+        if asked.format > Format::Never && host.node().map().disks_of(host.id()).next().is_none() {
+            self.allow_making_flash_log_folder();
+        }
         let outcomes =
             join_all(paths.iter().map(|path| self.add_disk(host, path, asked.clone()))).await;
         let errors = outcomes.into_iter().filter_map(Result::err).map(|it| format!("{it:#}"));
@@ -254,7 +264,12 @@ impl Daemon {
             let disputes =
                 if let DiskState::Serving(id) = *state { host.disputes_on(id) } else { None };
             let replica = if let DiskState::Serving(id) = *state { host.replica(id) } else { None };
+            let open = device.as_ref().ok().and_then(Weak::upgrade);
             LocalDisk {
+                flash_log: open
+                    .as_ref()
+                    .zip(stats)
+                    .and_then(|(it, stats)| FlashLog::of(it, &stats)),
                 old_uploads: replica.map(|it| *it.old_uploads.lock()).unwrap_or_default(),
                 withheld: self.devices.denied.lock().contains(&path).then(|| IS_DENIED.into()),
                 path,
@@ -263,7 +278,7 @@ impl Daemon {
                     DiskState::Serving(id) => host.kept_on(id),
                     _ => Vec::new(),
                 },
-                usage: device.as_ref().ok().and_then(|device| device.upgrade()?.usage()),
+                usage: open.and_then(|device| device.usage()),
                 problem: stats
                     .is_none()
                     .then(|| device.err().map_or_else(|| state.to_string(), explain))

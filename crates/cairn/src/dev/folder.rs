@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! cluster.json  cluster.secret  admin.token  master.key  dev.json  dev.pid  registry/  [authority.pem  authority.key]
-//! n1/  cairn.toml  disk1  disk2  log  pid  map  [tls.pem  tls.key]
+//! n1/  cairn.toml  disk1  disk2  log  pid  map  [flash-log/]  [tls.pem  tls.key]
 //! ```
 
 use std::fs;
@@ -132,6 +132,7 @@ impl DevFolder {
             ("extent", memory.extent_bytes),
             ("cache", args.cache_size.map(|size| size.0)),
             ("flash_cache", args.flash_cache_size.map(|size| size.0)),
+            ("flash_log", args.flash_log_size.map(|size| size.0)),
         ] {
             if let Some(size) = size {
                 draft.set(&format!("storage.{name}_size"), bytes(size));

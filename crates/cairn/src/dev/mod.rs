@@ -49,6 +49,10 @@ pub struct DevArgs {
     /// Each node's read cache on flash, in the file D/nI/flash-cache [default: 0]
     #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
     flash_cache_size: Option<ByteSize>,
+    // Off by default: see `Storage::flash_log_dir`, and `journal/wiring-the-log-on-flash.md`.
+    /// Each disk's log on flash, in a file under D/nI/flash-log. It takes five extents or more [default: 0]
+    #[arg(long, value_name = "S", value_parser = cairn_units::capacity)]
+    flash_log_size: Option<ByteSize>,
     /// Node i serves S3 at 127.0.0.(10+i):P, and uses the next two ports too
     #[arg(long, value_name = "P", default_value_t = 9000, value_parser = clap::value_parser!(u16).range(1..=65533))]
     port: u16,

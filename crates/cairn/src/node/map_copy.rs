@@ -113,7 +113,8 @@ pub async fn find_if_last(registry: &dyn Registry, disks: &[DiskSpec]) -> Option
 
 /// Leaves the disk as it is.
 async fn load(disk: &DiskSpec) -> Result<Map> {
-    let (device, config) = (Arc::new(Overlay::over(disk.device.clone())), disk.store.clone());
+    let device = Arc::new(Overlay::over(disk.device.clone()));
+    let config = cairn_store::Config { may_lose_flash: true, ..disk.store.clone() };
     let (store, opened) =
         Handle::start(device, Start::Existing, config, rand::random(), drop).await?;
     let bytes = read(&store).await;

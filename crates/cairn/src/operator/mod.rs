@@ -299,6 +299,11 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             disk.display(),
             String::from_iter(give_up.iter().map(|it| format!(" So is its copy of {it:?}, in every version.")))
         ),
+        Command::GiveUpFlash { node } => format!(
+            "Each disk of {node} that misses its log on flash goes back by up to a minute, for good. \
+             Any write of that time with no copy elsewhere is lost. If the flash is only unmounted, \
+             mount it instead."
+        ),
         Command::DeclareLost(target) => format!(
             "Nothing will wait for {target} again. Any write with no copy elsewhere is given \
              up. To rebuild without giving anything up for ever, use `give-up`."

@@ -183,6 +183,10 @@ fn disk_cells(disk: &DiskStatus) -> [String; 7] {
         disk.problem
             .clone()
             .or(disk.scrubbed_percent.map(|done| format!("scrubbed {done}%")))
+            .or(disk
+                .flash_log
+                .as_ref()
+                .map(|it| format!("log on flash, {}", ByteSize(it.size_bytes))))
             .unwrap_or_default(),
     ]
 }

@@ -17,8 +17,18 @@ pub fn of(
         plain_ports(nodes).filter(|_| !args.no_tls),
         plain_etcd(nodes).filter(|_| !args.plain_etcd),
         unused_zone(machines, nodes).or_else(|| zones(nodes)),
+        no_flash_log(nodes),
     ];
     of_all.into_iter().flatten().chain(nodes.iter().flat_map(Config::warnings))
+}
+
+fn no_flash_log(nodes: &[Config]) -> Option<String> {
+    let storage = |it: &&Config| it.storage.rotational && !it.storage.wants_flash_logs();
+    let Config { name, .. } = nodes.iter().find(storage)?;
+    Some(format!(
+        "{name} has hard disks and no `storage.flash_log_dir`, so each put waits for a seek. Give \
+         it a folder on flash"
+    ))
 }
 
 fn unused_zone(machines: &[Machine], nodes: &[Config]) -> Option<String> {

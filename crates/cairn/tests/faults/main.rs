@@ -14,6 +14,7 @@ mod damage;
 mod disks;
 mod firewall;
 mod flash;
+mod flash_logs;
 mod histories;
 mod isolation;
 mod no_room;

@@ -116,8 +116,7 @@ impl World {
 
     /// Whether its node has not opened `drive`, which lets no write through.
     fn is_unwritable(&self, machine: &Machine, drive: &Drive) -> bool {
-        let faults = drive.disk().faults();
-        faults.write_error.max(faults.flush_error) >= 1.0 && !self.is_served(machine, drive)
+        drive.takes_no_writes() && !self.is_served(machine, drive)
     }
 
     /// Whether a drive was out of reach at some time between two.

@@ -44,6 +44,7 @@ fn new_disk(geometry: Geometry) -> Result<(TempDir, Orders)> {
         window_bytes,
         index_cache_bytes,
         bodies_apart: false,
+        flash_extents: 0,
         omit: None,
         fuse: None,
     };
@@ -66,19 +67,26 @@ fn maybe_die_opening(judge: &mut Judge, orders: &Orders) -> Result<bool> {
 #[test]
 fn reclaiming_a_full_disk_under_load_never_leaves_a_pointer_into_a_reset_extent() -> Result<()> {
     victim::serve_if_chosen();
-    kill_a_full_disk_under_load(false)
+    kill_a_full_disk_under_load(false, 0)
 }
 
 #[test]
 fn reusing_small_extents_under_load_never_leaves_a_pointer_into_a_reset_piece() -> Result<()> {
     victim::serve_if_chosen();
-    kill_a_full_disk_under_load(true)
+    kill_a_full_disk_under_load(true, 0)
 }
 
-fn kill_a_full_disk_under_load(bodies_apart: bool) -> Result<()> {
+#[test]
+fn moving_the_log_from_flash_to_a_full_disk_never_leaves_a_pointer_into_a_reset_extent()
+-> Result<()> {
+    victim::serve_if_chosen();
+    kill_a_full_disk_under_load(true, 8)
+}
+
+fn kill_a_full_disk_under_load(bodies_apart: bool, flash_extents: u32) -> Result<()> {
     let geometry = Geometry { block_bytes: 4 * KIB, ..Geometry::new(256 << 20, Some(512 * KIB)) };
     let (_folder, mut orders) = new_disk(geometry)?;
-    orders.bodies_apart = bodies_apart;
+    (orders.bodies_apart, orders.flash_extents) = (bodies_apart, flash_extents);
     let (crowd, mut judge) = (Crowd::taking(geometry.disk_bytes * 85 / 100), Judge::default());
     let mut life = judge.start(&orders)?;
     for &name in &crowd.large {
@@ -164,23 +172,35 @@ impl Crowd {
 fn nothing_stale_or_torn_outlives_twenty_thousand_unflushed_writes_and_a_second_crash() -> Result<()>
 {
     victim::serve_if_chosen();
-    crash_with_long_chains(3 * scale(), 20_000, None)
+    crash_with_long_chains(3 * scale(), 20_000, None, 0)
+}
+
+#[test]
+fn nothing_stale_or_torn_outlives_twenty_thousand_unflushed_writes_to_flash() -> Result<()> {
+    victim::serve_if_chosen();
+    crash_with_long_chains(3 * scale(), 20_000, None, 32)
 }
 
 #[test]
 fn a_store_that_acknowledges_before_it_flushes_is_caught() {
     victim::serve_if_chosen();
     let omit = Edge::ALL.iter().position(|&edge| edge == Edge::BatchBeforeAcknowledgement);
-    let error = crash_with_long_chains(100, 200, omit).unwrap_err().to_string();
+    let error = crash_with_long_chains(100, 200, omit, 0).unwrap_err().to_string();
     assert!(error.starts_with("violation: Get"), "{error}");
 }
 
 /// Each round has a crash with a chain of `chain_writes`, and then one with a short chain. That
 /// ends in the middle of what is left of the first, where a recovery might wander back into it.
-fn crash_with_long_chains(rounds: u64, chain_writes: u64, omit: Option<usize>) -> Result<()> {
+fn crash_with_long_chains(
+    rounds: u64,
+    chain_writes: u64,
+    omit: Option<usize>,
+    flash_extents: u32,
+) -> Result<()> {
     let (_folder, orders) = new_disk(Geometry::new(8 << 30, None))?;
     // One batch, and one write, for each put.
-    let mut orders = Orders { batch_bytes: 3000, window_bytes: 1 << 30, omit, ..orders };
+    let mut orders =
+        Orders { batch_bytes: 3000, window_bytes: 1 << 30, omit, flash_extents, ..orders };
     let (rng, mut judge) = (&mut rand::rng(), Judge::default());
     for round in 0..rounds {
         for writes in [chain_writes, rng.random_range(1..100)] {

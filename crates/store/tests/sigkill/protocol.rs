@@ -25,6 +25,8 @@ pub struct Orders {
     pub index_cache_bytes: u64,
     /// Most bodies go to small extents, as large ones do on a hard disk.
     pub bodies_apart: bool,
+    /// The log has so many extents on flash, in the disk's folder.
+    pub flash_extents: u32,
     /// The position of an edge to leave out, in [`Edge::ALL`].
     pub omit: Option<usize>,
     /// It is to die after this many I/Os, which may be before it has opened.

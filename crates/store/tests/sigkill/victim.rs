@@ -54,8 +54,13 @@ fn open(orders: &Orders) -> (Handle, Arc<Trap>) {
     let &Orders { geometry, batch_bytes, window_bytes, index_cache_bytes, .. } = orders;
     let create_bytes = orders.format.then_some(geometry.disk_bytes);
     let options = Options { create_bytes, faults: orders.power_cut, ..Options::default() };
+    let disk =
+        cairn_disk::open_with_flash(&orders.path, orders.path.parent().unwrap(), &options).unwrap();
+    if orders.flash_extents > 0 && orders.format {
+        disk.tend_flash(geometry.flash_area_bytes(orders.flash_extents)).unwrap();
+    }
     let trap = Arc::new(Trap {
-        disk: cairn_disk::open(&orders.path, &options).unwrap(),
+        disk,
         store: OnceLock::new(),
         state: Mutex::new(TrapState { fuse: orders.fuse, ..TrapState::default() }),
     });
@@ -75,6 +80,10 @@ fn open(orders: &Orders) -> (Handle, Arc<Trap>) {
     let complain = |event| panic!("a healthy disk gave {event:?}");
     let (store, _) =
         block_on(Handle::start(device, start, config, rand::random(), complain)).unwrap();
+    if orders.flash_extents > 0 {
+        block_on(store.use_flash(true)).unwrap();
+        assert_eq!(store.stats().flash.extents, orders.flash_extents);
+    }
     (trap.store.get_or_init(|| store).clone(), trap)
 }
 
@@ -200,6 +209,14 @@ struct Trapped(Arc<Trap>);
 impl Device for Trapped {
     fn size_bytes(&self) -> u64 {
         self.0.disk.size_bytes()
+    }
+
+    fn flash_bytes(&self) -> u64 {
+        self.0.disk.flash_bytes()
+    }
+
+    fn name_flash(&self, identity: u128, bytes: u64) {
+        self.0.disk.name_flash(identity, bytes);
     }
 
     fn submit(&self, io: Io, sink: &Sink) {

@@ -88,7 +88,7 @@ pub struct Host {
     /// Held while a report is sent, so that two do not try to replace the same one.
     pub(super) reporting: tokio::sync::Mutex<()>,
     /// What the rest of the process has found wrong.
-    pub(super) outside_problems: Mutex<Vec<String>>,
+    pub(super) outside_problems: Mutex<BTreeMap<&'static str, Vec<String>>>,
     /// Since when every report has failed, and why the last one did.
     pub(super) unreported: Mutex<Option<(crate::Instant, String)>>,
     /// How often this node has begun to check its last report; and the last check to end, by number.

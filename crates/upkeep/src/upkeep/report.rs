@@ -100,9 +100,9 @@ impl Host {
         self.judge_cluster(&self.node.map(), Vec::from_iter(own), None)
     }
 
-    /// Has this node report `problems` beside its own, in place of the last that it was given.
-    pub fn set_outside_problems(&self, problems: Vec<String>) {
-        *self.outside_problems.lock() = problems;
+    /// Has this node report `problems` beside its own, in place of the last on that `topic`.
+    pub fn set_outside_problems(&self, topic: &'static str, problems: Vec<String>) {
+        self.outside_problems.lock().insert(topic, problems);
     }
 
     /// Why the registry has taken none of this node's reports for some time, if that is so.
@@ -199,7 +199,7 @@ impl Host {
         problems.extend(unsaved.iter().map(|why| format!("cannot write its `state_dir`: {why}")));
         let cautions = self.node.env.registry.warnings();
         problems.extend(cautions.iter().map(|it| format!("{OF_THE_REGISTRY}{it}")));
-        problems.extend(self.outside_problems.lock().clone());
+        problems.extend(self.outside_problems.lock().values().flatten().cloned());
         let no_controller = self.follower().finds_no_controller().then(|| NO_CONTROLLER.into());
         for disk in &serving {
             problems.extend(disk.problem());

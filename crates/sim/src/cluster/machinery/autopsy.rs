@@ -44,6 +44,10 @@ impl Device for Bench {
         self.disk.lock().size_bytes()
     }
 
+    fn flash_bytes(&self) -> u64 {
+        self.disk.lock().flash_bytes()
+    }
+
     fn submit(&self, io: Io, sink: &Sink) {
         self.disk.lock().submit(io);
         *self.sink.lock() = Some(sink.clone());
@@ -71,8 +75,9 @@ impl Autopsy {
         Self { is_used: false.into(), ..Self::with(disk, Config::default()) }
     }
 
-    /// The same, by a store with these settings.
+    /// The same, by a store with these settings. A disk that has lost its flash is an old disk.
     pub(super) fn with(disk: SimDisk, config: Config) -> Self {
+        let config = Config { may_lose_flash: true, ..config };
         let bench = Arc::new(Bench { disk: disk.clone().into(), sink: None.into() });
         let start = Handle::start(bench.clone(), Start::Existing, config, 0, drop);
         let started = bench.finish(start);

@@ -20,12 +20,12 @@ pub(super) struct Backup {
 }
 
 /// What was durable on `drive` at `time`.
-fn image_at(drive: &Drive, time: Duration) -> Image {
+pub(super) fn image_at(drive: &Drive, time: Duration) -> Image {
     drive.between(time, time)[0].image()
 }
 
 /// Mostly a moment ago, so that only a flush or two are lost; otherwise any time since the start.
-fn any_earlier_time() -> Duration {
+pub(super) fn any_earlier_time() -> Duration {
     let now = executor::now();
     if dice::chance(0.5) { now - dice::up_to(now) } else { dice::within(Duration::ZERO..=now) }
 }

@@ -265,7 +265,7 @@ impl Storm {
 }
 
 /// Writes or flushes that fail and say so.
-fn any_failure() -> Faults {
+pub(super) fn any_failure() -> Faults {
     let (rate, healthy) = (dice::one_of([0.05, 1.0]), Faults::default());
     dice::one_of([
         Faults { write_error: rate, ..healthy },

@@ -87,7 +87,7 @@ impl Storm {
         machines.iter().for_each(|machine| machine.folder().set_failing(false));
     }
 
-    fn one_or_all(&self) -> Vec<Rc<Machine>> {
+    pub(super) fn one_or_all(&self) -> Vec<Rc<Machine>> {
         if dice::chance(0.3) { self.world.machines() } else { vec![self.target()] }
     }
 

@@ -13,7 +13,7 @@ use futures::StreamExt;
 use futures::channel::mpsc;
 use futures::future::join_all;
 
-use super::{LOCAL_FAULTS, RARER_FAULTS, Storm, WIDER_FAULTS};
+use super::{RARER_FAULTS, Storm, all_faults};
 use crate::cluster::World;
 use crate::cluster::layout::ms;
 use crate::cluster::machinery::{REGISTRY, dice, executor, trace};
@@ -28,7 +28,7 @@ impl Storm {
         let duration = dice::one_of([ms(1500), ms(4000), ms(10_000)]);
         let longest_fault = dice::one_of([ms(30), ms(300), ms(1500), ms(5000)]);
         let storm = Rc::new(Self { longest_fault, ..Self::gather(world.clone(), duration) });
-        let all = || LOCAL_FAULTS.iter().chain(WIDER_FAULTS).chain(RARER_FAULTS);
+        let all = || all_faults(&world).chain(RARER_FAULTS);
         let kinds: Vec<_> = (0..dice::within(2..=7)).filter_map(|_| dice::pick(all())).collect();
         let (longest_gap, aim) = (duration / dice::one_of([1, 3]), dice::one_of([0.3, 0.9]));
 

@@ -2,6 +2,7 @@
 
 pub mod displaced_disks;
 mod failed_adds;
+mod flash_logs;
 pub mod full_disks;
 pub mod late_writes;
 mod markers_on_full_disks;

@@ -54,6 +54,14 @@ impl Device for Fenced {
         self.device.size_bytes()
     }
 
+    fn flash_bytes(&self) -> u64 {
+        self.device.flash_bytes()
+    }
+
+    fn name_flash(&self, identity: u128, bytes: u64) {
+        self.device.name_flash(identity, bytes);
+    }
+
     fn now(&self) -> Duration {
         self.device.now()
     }

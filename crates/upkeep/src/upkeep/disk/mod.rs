@@ -9,6 +9,7 @@
 
 mod diverged;
 mod fence;
+mod flash;
 mod heard;
 pub mod kept;
 pub mod label;
@@ -77,11 +78,14 @@ pub struct Leave {
     pub format: Format,
     /// The objects, as `BUCKET/KEY`, of which it may have the last good copy and yet be erased.
     pub given_up: Vec<String>,
+    /// Whether a disk that misses its log on flash may open without it, as an old disk. From
+    /// [`Format::Own`] on it may anyway.
+    pub gives_up_flash: bool,
 }
 
 impl From<Format> for Leave {
     fn from(format: Format) -> Self {
-        Self { format, given_up: Vec::new() }
+        Self { format, given_up: Vec::new(), gives_up_flash: false }
     }
 }
 
@@ -387,7 +391,7 @@ impl Host {
                         (slot.handing_over, slot.retry_wanted) = (None, false)
                     });
                     self.set_state(&spec.path, DiskState::Serving(opened.disk));
-                    match self.serve(opened).await {
+                    match self.serve(opened, &*spec.device).await {
                         Ending::Stopped => break,
                         Ending::Superseded => {
                             OpenFailure::Passing("it must open again under the present map".into())

@@ -122,6 +122,10 @@ pub struct DiskOpener<'a> {
     leave: Format,
     /// The objects whose last good copies it may erase, as `BUCKET/KEY`.
     given_up: Vec<String>,
+    /// Whether that leave lets the disk open without its log on flash.
+    gives_up_flash: bool,
+    /// Whether the last attempt found a disk that misses its log on flash.
+    misses_flash: bool,
     /// The rebuild of the map under which the disk's history was last looked at.
     pub examined_under: Mutex<Epoch>,
     /// Of the earlier stores on this device whose requests may not all have ended.
@@ -133,10 +137,21 @@ pub struct DiskOpener<'a> {
 
 impl<'a> DiskOpener<'a> {
     pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec, leave: Leave) -> Self {
-        let Leave { format: leave, given_up } = leave;
-        let (examined_under, earlier, has_seen_a_disk) = Default::default();
+        let Leave { format: leave, given_up, gives_up_flash } = leave;
+        let (examined_under, earlier, has_seen_a_disk, misses_flash) = Default::default();
         let format = spec.format.max(leave);
-        Self { host, spec, format, leave, given_up, examined_under, earlier, has_seen_a_disk }
+        Self {
+            host,
+            spec,
+            format,
+            leave,
+            given_up,
+            gives_up_flash,
+            misses_flash,
+            examined_under,
+            earlier,
+            has_seen_a_disk,
+        }
     }
 
     pub async fn attempt(&mut self) -> Result<ReadyDisk, OpenFailure> {
@@ -144,8 +159,13 @@ impl<'a> DiskOpener<'a> {
         if matches!(outcome, Err(OpenFailure::Unreadable(_))) {
             outcome = Box::pin(self.hand_over_if_unwritable()).await.and(outcome);
         }
+        if outcome.is_err() {
+            // Its drive can then be unmounted, and another copy of the disk can open the area.
+            self.spec.device.release_flash(false);
+        }
         (self.format, self.leave) = (self.format.min(self.spec.format), Format::Never);
         self.given_up.clear();
+        (self.gives_up_flash, self.misses_flash) = (false, false);
         outcome.inspect(|_| self.format = self.spec.format)
     }
 
@@ -160,7 +180,8 @@ impl<'a> DiskOpener<'a> {
         let started = self.start(start).await;
         let cluster = self.host.node.map().cluster();
         let disk = started.as_ref().ok().and_then(|it| label::read(it.opened.label, cluster));
-        let is_failing = matches!(started, Err(OpenError::Io(_)));
+        self.misses_flash = matches!(started, Err(OpenError::Flash(_)));
+        let is_failing = self.misses_flash || matches!(started, Err(OpenError::Io(_)));
         self.host.update_slot(&self.spec.path, |slot| {
             (slot.is_failing, slot.is_foreign) = (is_failing, false)
         });
@@ -214,9 +235,16 @@ impl<'a> DiskOpener<'a> {
                     self.give_up_if_silent().await;
                     return Err(error.into());
                 }
-                OpenError::OtherFormat(_) | OpenError::Flash(_) => {
-                    return Err(OpenFailure::Lasting(error.to_string()));
+                // Going back is final, and the drive may only be unmounted, on many nodes at once.
+                OpenError::Flash(_) => {
+                    tracing::debug!(path = "flash-missed");
+                    return Err(OpenFailure::Unreadable(format!(
+                        "{error}; put that flash back, or if it is gone for good, run `cairn admin \
+                         give-up-flash {}`",
+                        self.host.name
+                    )));
                 }
+                OpenError::OtherFormat(_) => return Err(OpenFailure::Lasting(error.to_string())),
             },
         };
         if matches!(unusable.remains, Remains::Unreadable) {

@@ -30,6 +30,14 @@ impl Device for Overlay {
         self.device.size_bytes()
     }
 
+    fn flash_bytes(&self) -> u64 {
+        self.device.flash_bytes()
+    }
+
+    fn name_flash(&self, identity: u128, bytes: u64) {
+        self.device.name_flash(identity, bytes);
+    }
+
     fn submit(&self, io: Io, sink: &Sink) {
         let Command::Read { offset, len } = io.command else {
             if let Command::Write { offset, data } = &io.command {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use cairn_disk::Device;
 use cairn_map::{Change, DiskId, Epoch, Loss, Map, PartitionId, Presence};
 use cairn_store::{Error, Event};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
+use super::flash;
 use super::open::ReadyDisk;
 use super::watchdog::Watchdog;
 use crate::message::Refusal;
@@ -156,7 +158,7 @@ impl ServingDisk {
 }
 
 impl Host {
-    pub async fn serve(&self, ready: ReadyDisk) -> Ending {
+    pub async fn serve(&self, ready: ReadyDisk, device: &dyn Device) -> Ending {
         let ReadyDisk { disk: id, opened_at, store, stamp, events, watchdog } = ready;
         let disk = Arc::new(ServingDisk {
             replica: self.server.attach(id, store.clone()),
@@ -177,8 +179,9 @@ impl Host {
             stamp,
         });
         self.serving.lock().insert(id, disk.clone());
-        let ending =
-            self.unless_stopping(self.run_jobs(&disk, events)).await.unwrap_or(Ending::Stopped);
+        flash::forget_unused_area(device, &store);
+        let jobs = self.run_jobs(&disk, device, events);
+        let ending = self.unless_stopping(jobs).await.unwrap_or(Ending::Stopped);
         self.serving.lock().remove(&id);
         self.server.detach(id);
 
@@ -188,6 +191,9 @@ impl Host {
             Ending::TurnedBack => DiskReport { flush_count: u64::MAX, ..report },
             _ => DiskReport { failed: matches!(ending, Ending::Failed(_)), ..report },
         });
+        if matches!(ending, Ending::Stopped) {
+            self.move_log_to_platter(device, &store).await;
+        }
         let closed =
             disk.watchdog.unless_hung(&*self.node.env.runtime, &self.upkeep, store.close());
         let closed = closed.await.unwrap_or(Err(Error::Closed));
@@ -210,6 +216,7 @@ impl Host {
     async fn run_jobs(
         &self,
         disk: &ServingDisk,
+        device: &dyn Device,
         mut events: mpsc::UnboundedReceiver<Event>,
     ) -> Ending {
         let failure = async {
@@ -263,6 +270,7 @@ impl Host {
             disk.watchdog.watch(&*self.node.env.runtime, &self.upkeep).boxed(),
             markers.boxed(),
             ticks.boxed(),
+            self.keep_log_on_flash(device, &disk.replica.store).boxed(),
         ];
         // Each job has a waker of its own in this set, so one's progress does not poll the rest.
         let jobs: futures::stream::FuturesUnordered<_> = jobs.into_iter().collect();

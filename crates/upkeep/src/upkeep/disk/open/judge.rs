@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cairn_map::{Change, Disk, DiskId, Epoch, Loss, Map, Presence, Refusal, Rule};
-use cairn_store::{Error, Handle};
+use cairn_store::{Error, Handle, Opened};
 
 use super::decision::{Decision, Entry, Facts, History, decide};
 use super::{Candidate, DiskOpener, OpenFailure, ReadyDisk, Remains, Unusable, unratified};
@@ -50,7 +50,7 @@ impl DiskOpener<'_> {
     /// the disk back if it is lost.
     async fn gather(&self, candidate: &Candidate, id: DiskId) -> Result<Evidence, OpenFailure> {
         let (store, flush_count) = (&candidate.store, candidate.opened.flush_count);
-        let has_lost_flushes = self.has_lost_flushes(id, flush_count).await;
+        let has_lost_flushes = self.has_lost_flushes(id, &candidate.opened).await;
         let mut stamp = unless_lost(Stamp::read(store).await)?;
         let divergence = self.await_belief(id, store, stamp.as_mut()).await?;
         let map = match stamp.as_ref().filter(|_| divergence.is_none()) {
@@ -76,11 +76,12 @@ impl DiskOpener<'_> {
         Ok(Evidence { facts, stamp, divergence, map })
     }
 
-    /// Whether a disk shows a lower flush count than it was known to have.
-    async fn has_lost_flushes(&self, disk: DiskId, flush_count: u64) -> bool {
+    /// Whether a disk shows a lower flush count than it was known to have, or says itself that it
+    /// has lost its flash. The note of the count may have been on that drive.
+    async fn has_lost_flushes(&self, disk: DiskId, opened: &Opened) -> bool {
         let noted = self.host.guard.flush_notes.saved(disk);
         let known = self.host.ledger.lock().get(&disk).map(|it| it.flush_count.max(noted));
-        let is_lower = Some(flush_count) < known;
+        let is_lower = opened.gone_back || Some(opened.flush_count) < known;
         if is_lower {
             self.remember_as_old(disk).await;
         }
@@ -161,6 +162,13 @@ impl DiskOpener<'_> {
             }
             opened_at = self.record_roll_back(id, opened_at, found).await?;
             self.host.reset_flush_count(id, flush_count).await.map_err(OpenFailure::Passing)?;
+        }
+        if candidate.opened.gone_back {
+            tracing::warn!(path = "flash-lost", "{id} has lost its log on flash");
+            match store.forget_going_back().await {
+                Err(Error::Unknown) => return self.retire(id, &store).await.map(Err),
+                forgotten => forgotten?,
+            }
         }
         if is_old {
             stamp.skip_to(self.host.node.map().disk(id).map_or(0, |disk| disk.stamp));

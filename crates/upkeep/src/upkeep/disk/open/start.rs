@@ -9,8 +9,8 @@ use tokio::sync::mpsc;
 
 use super::{Candidate, DiskOpener};
 use crate::upkeep::disk::fence::Fence;
-use crate::upkeep::disk::label;
 use crate::upkeep::disk::watchdog::Watchdog;
+use crate::upkeep::disk::{Format, label};
 
 /// A drive that takes longer than this to end a write is reported, and treated as one that fails.
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -27,7 +27,7 @@ impl DiskOpener<'_> {
             let reason = "a write from before it failed has yet to end; check its drive";
             return Err(OpenError::Io(IoError(reason.into())));
         };
-        self.start_on(device, start).await
+        self.start_on(device, start, self.gives_up_flash || self.format >= Format::Own).await
     }
 
     pub(super) fn fence(&self) -> Fence {
@@ -38,9 +38,10 @@ impl DiskOpener<'_> {
         &self,
         device: Arc<dyn Device>,
         start: Start,
+        may_lose_flash: bool,
     ) -> Result<Candidate, OpenError> {
         let (sender, events) = mpsc::unbounded_channel();
-        let mut store = self.spec.store.clone();
+        let mut store = cairn_store::Config { may_lose_flash, ..self.spec.store.clone() };
         let cluster = self.host.node.map().cluster();
         let noted = self.host.flush_counts().into_iter();
         store.noted_flush_counts = noted

@@ -1,4 +1,5 @@
-//! A drive that takes no writes cannot be opened as it is, but may have the last copy of something.
+//! A drive that takes no writes, or misses its log on flash, cannot be opened as it is, but may have
+//! the last copy of something.
 
 use std::sync::Arc;
 
@@ -15,7 +16,8 @@ impl DiskOpener<'_> {
     /// to give. It is part of that attempt, for which an acceptance of survivors waits.
     pub(super) async fn hand_over_if_unwritable(&self) -> Result<(), OpenFailure> {
         let map = self.host.node.map();
-        let is_unwritable = self.fence().has_writes_in_flight()
+        let is_unwritable = self.misses_flash
+            || self.fence().has_writes_in_flight()
             || self.earlier.lock().last().is_some_and(|it| it.has_refused_a_write());
         if !is_unwritable || self.host.trust().waits() || !self.may_be_wanted(&map) {
             return Ok(());
@@ -23,7 +25,8 @@ impl DiskOpener<'_> {
         // The overlay writes nothing, so it need not wait for the writes that hang.
         self.fence().shut_out();
         let device = Arc::new(Overlay::over(self.spec.device.clone()));
-        let Ok(Candidate { store, opened, .. }) = self.start_on(device, Start::Existing).await
+        let Ok(Candidate { store, opened, .. }) =
+            self.start_on(device, Start::Existing, true).await
         else {
             return Ok(());
         };
