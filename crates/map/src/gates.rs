@@ -107,7 +107,7 @@ impl Change {
             | Self::NoteDiverged { .. } => Level::FIRST,
             Self::ListNode { .. } | Self::ReleaseDisk { .. } => Level::FOURTH,
             Self::PurgeBucket { .. } => Level::FOURTH,
-            Self::KeepKeys(_) => Level::FOURTH,
+            Self::KeepKeys(_) | Self::MarkNodeBehind { .. } => Level::FOURTH,
             Self::Configure { setting, .. } => setting.level(),
             Self::SetTerms { .. } => Level::FOURTH,
             // It brings the level of its entry back with it.

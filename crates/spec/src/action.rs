@@ -83,6 +83,8 @@ pub enum Fault {
     GiveUp(Disk),
     /// Some coordinator tires of waiting for a disk, and records it as behind.
     MarkBehind(Disk),
+    /// The same for all of the disk's node, though no write may have missed it in this partition.
+    MarkNodeBehind(Disk),
     /// A seat starts to move from the first disk to the second.
     Move(Disk, Disk),
     /// The move is cancelled.
@@ -133,7 +135,7 @@ impl Fault {
             Self::Destroy(_) => Allow::Destroy,
             Self::Declare(_) => Allow::Declare,
             Self::GiveUp(_) => Allow::GiveUp,
-            Self::MarkBehind(_) => Allow::MarkBehind,
+            Self::MarkBehind(_) | Self::MarkNodeBehind(_) => Allow::MarkBehind,
             Self::Move(..) => Allow::Move,
             Self::CancelMove => Allow::CancelMove,
             Self::Seal => Allow::Seal,

@@ -31,6 +31,7 @@ impl World {
                 Declare,
                 GiveUp,
                 MarkBehind,
+                MarkNodeBehind,
             ];
             kinds.into_iter().for_each(|kind| offer(kind(disk)));
             self.spares().for_each(|to| offer(Move(disk, to)));
@@ -81,6 +82,9 @@ impl World {
             Fault::GiveUp(disk) => self.set_presence(disk, Presence::GivenUp),
             Fault::MarkBehind(disk) => {
                 self.propose(Change::MarkBehind { disk: disk.id(), partition: view.partition })
+            }
+            Fault::MarkNodeBehind(disk) => {
+                self.propose(Change::MarkNodeBehind { node: view.disk(disk).node })
             }
             Fault::Move(from, to) => self.start_move(from, to),
             Fault::CancelMove => self.propose(Change::CancelMove { partition: view.partition }),

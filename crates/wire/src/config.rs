@@ -59,6 +59,9 @@ pub struct Config {
     /// With `false` such reads fail there too. That is off by default, as it makes objects unreadable
     /// of which a good copy is in reach. See `journal/attacking-lone-reads.md`.
     pub lone_reads: bool,
+    /// In a cluster of up to so many nodes, one that needs the word of all the others asks them itself.
+    /// In a larger one it has three *deputies* ask, or the calls would grow with the square of its size.
+    pub most_nodes_without_deputies: usize,
     /// The least time before a read turns to another replica. It adapts upwards from here.
     pub min_hedge: Duration,
     /// How long a disk that failed to answer is asked last, before it is tried again.
@@ -105,6 +108,7 @@ impl Default for Config {
             memory_snapshots: true,
             memory_snapshots_bind_from: Level::FOURTH,
             lone_reads: true,
+            most_nodes_without_deputies: 16,
             min_hedge: Duration::from_millis(10),
             breaker_cooldown: Duration::from_millis(500),
             latency_limits: LatencyLimits::default(),

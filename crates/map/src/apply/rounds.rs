@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{Applied, require};
-use crate::{Disk, DiskId, Epoch, Grade, Map, PartitionId, Presence, Refusal, Rule, Synced};
+use crate::{DiskId, Epoch, Grade, Map, NodeId, PartitionId, Presence, Refusal, Rule, Synced};
 
 /// A disk that is behind in more partitions than this is having an outage, and is recorded as behind
 /// in all of them. Otherwise the first write to each would have to wait for a record of its own.
@@ -19,17 +19,45 @@ impl Map {
         // write is worth that.
         let is_new = !disk.behind.contains(partition);
         require(!(is_new && self.stands_alone(partition, id)), Refusal::Overtaken)?;
-        // A record that no write needs is still a risk where the peers are not both well.
-        let is_well = |it, peer: &Disk| peer.presence == Presence::Up && peer.is_unmarked(it);
-        let can_spare_it = |&it: &PartitionId| {
-            let mut peers = self.placed(it).seats.into_iter().filter(|&seat| seat != id);
-            peers.all(|peer| is_well(it, self.seated(peer)))
-        };
         let is_outage = disk.behind.len() >= FEW_PARTITIONS;
-        let others = disk.partitions.iter().filter(|it| is_outage && can_spare_it(it));
+        let others = disk.partitions.iter().filter(|&it| is_outage && self.can_spare(it, id));
         let (partitions, now) = (Vec::from_iter(others.chain([partition])), self.epoch);
         self.disk_mut(id).fall_behind(partitions, now);
         Ok(())
+    }
+
+    pub(super) fn mark_node_behind(&mut self, node: NodeId) -> Applied {
+        require(self.may_mark_node_behind(node), Refusal::AlreadySo)?;
+        let now = self.epoch;
+        // One disk after the other, as two of them share a partition while it moves between them.
+        for id in Vec::from_iter(self.disks_of(node).map(|it| it.id)) {
+            let partitions = Vec::from_iter(self.spared_partitions(id));
+            if !partitions.is_empty() {
+                self.disk_mut(id).fall_behind(partitions, now);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether [`Change::MarkNodeBehind`](crate::Change::MarkNodeBehind) would mark anything.
+    pub fn may_mark_node_behind(&self, node: NodeId) -> bool {
+        self.disks_of(node).any(|it| self.spared_partitions(it.id).next().is_some())
+    }
+
+    /// Those in which the disk `id` is not yet behind, and can be spared.
+    fn spared_partitions(&self, id: DiskId) -> impl Iterator<Item = PartitionId> {
+        let disk = self.seated(id);
+        let is_due = move |&it: &PartitionId| {
+            !disk.is_lost() && !disk.behind.contains(it) && self.can_spare(it, id)
+        };
+        disk.partitions.iter().filter(is_due)
+    }
+
+    /// A record that no write needs is still a risk where the peers of `id` are not both well.
+    fn can_spare(&self, partition: PartitionId, id: DiskId) -> bool {
+        let peers = self.placed(partition).seats.into_iter().filter(|&seat| seat != id);
+        let mut peers = peers.map(|it| self.seated(it));
+        peers.all(|it| it.presence == Presence::Up && it.is_unmarked(partition))
     }
 
     pub(super) fn begin_round(&mut self, id: DiskId, opened_at: Epoch) -> Applied {

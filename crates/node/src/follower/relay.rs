@@ -109,7 +109,9 @@ impl Follower {
         let runtime = &self.env.runtime;
         let ((from, controller), failing_for) = {
             let (now, relay) = (runtime.now(), self.relay.lock());
-            let is_awaited = changes.clone().any(|it| matches!(it, Change::MarkBehind { .. }));
+            let is_awaited = changes
+                .clone()
+                .any(|it| matches!(it, Change::MarkBehind { .. } | Change::MarkNodeBehind { .. }));
             let forbearance = self.period() * if is_awaited { 0 } else { FORBEARANCE_PERIODS };
             let is_trusted = relay.failing_since.is_none_or(|since| now < since + forbearance);
             let contended = now < relay.contended_until || (now < relay.busy_until && is_trusted);
@@ -119,6 +121,7 @@ impl Follower {
         let is_its_own = |disk| map.disk(disk).is_some_and(|disk| disk.node == controller);
         let suits = |change: &Change| match *change {
             Change::MarkBehind { disk, .. } if is_its_own(disk) => false,
+            Change::MarkNodeBehind { node } if node == controller => false,
             _ => change.keeps() && change.level() <= map.active_level(),
         };
         if !changes.clone().all(suits) {

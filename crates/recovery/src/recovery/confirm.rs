@@ -39,7 +39,7 @@ impl RestoreGuard {
     /// Done when they may. Most nodes come first, as they can also show that an operator who vouched
     /// for the registry was wrong.
     pub async fn come_to_trust_catalog(&self) -> Result<(), Refusal> {
-        if self.trusts_catalog() || self.confirm_catalog().await.is_ok() {
+        if self.trusts_catalog() || self.have_catalog_confirmed().await.is_ok() {
             return Ok(());
         }
         let is_whole = |map: &Map| !self.abstains.load(SeqCst) && map.has_heard_the_catalogs();
@@ -64,7 +64,7 @@ impl RestoreGuard {
     }
 
     /// Done when a `round` that began after this call has found a majority.
-    async fn await_round<F: Future<Output = bool> + Send + 'static>(
+    pub(super) async fn await_round<F: Future<Output = bool> + Send + 'static>(
         &self,
         rounds: &SingleFlight<bool>,
         round: fn(Arc<Self>) -> F,

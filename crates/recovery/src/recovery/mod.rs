@@ -21,6 +21,7 @@ pub mod archive;
 pub mod catalog;
 mod catalog_names;
 pub mod confirm;
+mod deputies;
 mod disk_vow;
 mod floor_notes;
 pub mod flush_notes;
@@ -77,6 +78,8 @@ pub struct RestoreGuard {
     lacks_majority: AtomicBool,
     delta_rounds: SingleFlight<bool>,
     catalog_rounds: SingleFlight<bool>,
+    /// The same, as asked of the [deputies].
+    catalog_requests: SingleFlight<bool>,
     /// Whether any of those has succeeded since this node started.
     has_confirmed_catalog: AtomicBool,
     /// Whether the registry has stood in for one. That is enough to serve, and not to destroy.
@@ -107,6 +110,7 @@ impl RestoreGuard {
             check_requests: SingleFlight::new(node.env.runtime.clone()),
             run_checks: SingleFlight::new(node.env.runtime.clone()),
             catalog_rounds: SingleFlight::new(node.env.runtime.clone()),
+            catalog_requests: SingleFlight::new(node.env.runtime.clone()),
             node,
             upkeep,
             archive,

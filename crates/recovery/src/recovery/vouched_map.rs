@@ -5,15 +5,18 @@
 //!
 //! A restore ends the registry's run, unless it brings back the memory too. Then only the nodes that
 //! have seen more can tell. Both checks are costly, so one node makes them for the whole cluster.
+//! If that one is late, each node checks for itself or, in a large cluster, turns to the next
+//! [deputy](super::deputies).
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use cairn_map::{Landmark, Map, NodeId, Presence, Rule};
+use cairn_map::{Landmark, Map, NodeId, Rule};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
+use super::deputies::{self, Word, deputies, has_disk_up};
 use crate::message::{Answer, Knowledge, Question};
 use crate::{Node, RestoreGuard};
 
@@ -37,8 +40,15 @@ impl RestoreGuard {
 
     async fn have_registry_checked(self: Arc<Self>) -> Option<Arc<Map>> {
         let node = &self.node;
-        let mut answer = None;
-        if let Some(checker) = checker(&node.map()).filter(|&it| it != node.id) {
+        let (mut answer, deputies) = (None, deputies(node, &node.map()));
+        if !deputies.is_empty() {
+            let waits = (checker_patience(node), node.config.quorum_timeout / 2);
+            match deputies::ask(node, &deputies, || Question::CheckRegistry, waits).await {
+                Word::Given(checked) => answer = Some(checked),
+                Word::Withheld => return None,
+                Word::AskAll => {}
+            }
+        } else if let Some(checker) = checker(&node.map()).filter(|&it| it != node.id) {
             let asked = self.clone().ask_checker(checker);
             match self.has_checker_failed.load(SeqCst) {
                 true => node.env.runtime.spawn(asked.map(drop).boxed()),
@@ -54,8 +64,7 @@ impl RestoreGuard {
     }
 
     async fn ask_checker(self: Arc<Self>, checker: NodeId) -> Option<Landmark> {
-        // It may have to finish a check that began before it was asked.
-        let limit = patience(&self.node) * 3;
+        let limit = checker_patience(&self.node);
         let checked = match self.node.ask_within(limit, checker, Question::CheckRegistry).await {
             Some(Answer::Shape(checked)) => Some(checked),
             _ => None,
@@ -68,7 +77,9 @@ impl RestoreGuard {
     pub async fn check_registry(&self) -> Option<Landmark> {
         let (node, map) = (self.node.clone(), self.node.map());
         let nodes = map.node_count() as u32;
-        let period = match checker(&map) == Some(node.id) {
+        let checks_for_all =
+            checker(&map) == Some(node.id) || deputies(&node, &map).contains(&node.id);
+        let period = match checks_for_all {
             true => CHECK_PERIOD.max(PERIOD_PER_NODE * nodes),
             // The checker has not answered, so all the others may be doing the same.
             false => (CHECK_PERIOD * nodes).min(node.config.quorum_timeout / 4),
@@ -111,8 +122,9 @@ fn checker(map: &Map) -> Option<NodeId> {
     map.node_ids().find(|&id| has_disk_up(map, id))
 }
 
-fn has_disk_up(map: &Map, node: NodeId) -> bool {
-    map.disks_of(node).any(|it| it.presence == Presence::Up)
+/// It may have to finish a check that began before it was asked.
+fn checker_patience(node: &Node) -> Duration {
+    patience(node) * 3
 }
 
 /// After so long, a node counts as out of reach.

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_map::{BucketId, Change, DiskId, PartitionId};
+use cairn_map::{BucketId, Change, DiskId, Level, NodeId, PartitionId};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::calls::{CallEvent, Calls};
 use crate::counters::Event;
 use crate::key::{Kind, Parsed};
-use crate::message::{Refusal, Response};
+use crate::message::{Refusal, Request, Response};
 use crate::policy::{Cost, StragglerDeadlines};
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Instant, Registers};
@@ -21,7 +21,10 @@ use crate::{Instant, Registers};
 /// The records that are being written. When a node dies, thousands of writes want the same few at
 /// the same moment.
 #[derive(Default)]
-pub struct PendingRecords(Mutex<BTreeSet<(DiskId, PartitionId)>>);
+pub struct PendingRecords {
+    disks: Mutex<BTreeSet<(DiskId, PartitionId)>>,
+    nodes: Mutex<BTreeSet<NodeId>>,
+}
 
 /// The names whose claims have lately lost their epoch, each with when that is forgotten.
 ///
@@ -136,6 +139,9 @@ impl<'a> StragglerWait<'a> {
                 calls.breaker(seat, Cost::Stream).trip(node.now());
             }
             self.coordinator.record_behind(route.disks[seat].disk, route.partition);
+            if matches!(refusal, None | Some(Refusal::Unreachable)) {
+                self.coordinator.record_node_if_silent(route.disks[seat].node);
+            }
         }
     }
 }
@@ -163,7 +169,7 @@ impl Registers {
 
     /// Starts recording that `disk` is behind. The caller watches the map for the outcome.
     fn record_behind(self: &Arc<Self>, disk: DiskId, partition: PartitionId) {
-        if !self.pending_records.0.lock().insert((disk, partition)) {
+        if !self.pending_records.disks.lock().insert((disk, partition)) {
             return;
         }
         let coordinator = self.clone();
@@ -173,7 +179,38 @@ impl Registers {
             {
                 tracing::debug!(%disk, %error, "not recorded as behind");
             }
-            coordinator.pending_records.0.lock().remove(&(disk, partition));
+            coordinator.pending_records.disks.lock().remove(&(disk, partition));
         });
+    }
+
+    /// Starts recording all of `peer` as behind, if it ignores a call that needs no disk. Partition by
+    /// partition, a lost rack takes thousands of records, and a write waits for each.
+    fn record_node_if_silent(self: &Arc<Self>, peer: NodeId) {
+        if !self.seems_to_have_an_outage(peer) || !self.pending_records.nodes.lock().insert(peer) {
+            return;
+        }
+        let coordinator = self.clone();
+        self.node.spawn(async move {
+            let node = &coordinator.node;
+            let call = node.call(peer, Request::Clock);
+            let answer = node.env.runtime.within(node.config.behind_after / 2, call).await;
+            let is_silent = matches!(answer, None | Some(Err(Refusal::Unreachable)));
+            // A refusal would cost a read of the registry.
+            if is_silent && node.peek_map().may_mark_node_behind(peer) {
+                let outcome = node.propose(Change::MarkNodeBehind { node: peer }).await.map(drop);
+                tracing::debug!(path = "node-behind", %peer, ?outcome);
+            }
+            coordinator.pending_records.nodes.lock().remove(&peer);
+        });
+    }
+
+    /// Whether more than one disk of `peer` is recorded as behind or about to be, and the map can
+    /// record them all at once.
+    fn seems_to_have_an_outage(&self, peer: NodeId) -> bool {
+        let (map, pending) = (self.node.peek_map(), self.pending_records.disks.lock());
+        let is_pending =
+            |disk| pending.range((disk, PartitionId(0))..).next().is_some_and(|it| it.0 == disk);
+        let behind = map.disks_of(peer).filter(|it| !it.behind.is_empty() || is_pending(it.id));
+        peer != self.node.id && map.active_level() >= Level::FOURTH && behind.count() > 1
     }
 }

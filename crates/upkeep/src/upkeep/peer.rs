@@ -119,6 +119,7 @@ impl Host {
                 let shape = runtime.within(limit, self.sync_catalogs(under)).await.flatten();
                 shape.map(Answer::Shape).ok_or(Refusal::Unreachable)
             }
+            Question::ConfirmCatalog { under } => self.guard.confirm_catalog_for(under).await,
             Question::RetryDisks => {
                 self.retry_disks();
                 Ok(Answer::Done)

@@ -131,6 +131,7 @@ impl Question {
             | Self::AreCommitted { .. } => Level::FIRST,
             Self::WereAnswered { .. } | Self::Absences => Level::FOURTH,
             Self::ConfirmAll { .. } => Level::FOURTH,
+            Self::ConfirmCatalog { .. } => Level::FOURTH,
         }
     }
 }

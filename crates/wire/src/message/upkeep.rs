@@ -100,6 +100,9 @@ pub enum Question {
     Absences,
     /// [`Self::Confirm`], for several of the node's disks at once.
     ConfirmAll { disks: Vec<DiskId>, since: Epoch },
+    /// Reach this map, and have most nodes [sync their catalogs](Self::SyncCatalog). Gives
+    /// [`Answer::Shape`] if they do, and [`Answer::Done`] if too few answer.
+    ConfirmCatalog { under: Landmark },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -19,8 +19,12 @@ use crate::registry::Error;
 
 /// A call or a probe is late after so long. A silent member is left after three of these.
 const LATE: Duration = Duration::from_millis(50);
-/// All late calls share a probe for so long, so an etcd that is only slow gets few.
+/// All late calls share a probe for so long.
 const PROBE_EVERY: Duration = Duration::from_millis(100);
+/// So many probes may come at that pace, which outlasts an election.
+const PROBE_BURST: u32 = 30;
+/// Their pace after that. An etcd that is only overloaded makes every node's calls late.
+const PROBE_STEADILY_EVERY: Duration = Duration::from_secs(2);
 /// What a member answers to the reads that it had passed to the last leader.
 const LEADER_CHANGED: &str = "etcdserver: leader changed";
 
@@ -35,8 +39,24 @@ pub(super) struct Members {
 struct Member {
     url: String,
     channel: Channel,
-    /// When it was last probed, and what that found. Held during a probe.
-    probed: Mutex<Option<(Instant, Serving)>>,
+    /// What its last probe found. Held during a probe.
+    probed: Mutex<Option<(Pace, Serving)>>,
+}
+
+/// When a member may be probed again: a token bucket.
+#[derive(Clone, Copy)]
+struct Pace {
+    next: Instant,
+    /// When the bucket is full again.
+    full: Instant,
+}
+
+impl Pace {
+    fn after_probe(last: Option<Self>, now: Instant) -> Self {
+        let full = last.map_or(now, |it| it.full.max(now)) + PROBE_STEADILY_EVERY;
+        let wait = (full - now).saturating_sub(PROBE_STEADILY_EVERY * PROBE_BURST);
+        Self { next: now + wait.max(PROBE_EVERY), full }
+    }
 }
 
 /// A member that answers and has a leader.
@@ -135,10 +155,12 @@ impl Members {
             sleep(LATE).await;
             let mut probed = self.all[index].probed.lock().await;
             let serving = match *probed {
-                Some((at, serving)) if at.elapsed() < PROBE_EVERY => serving,
-                _ => {
+                Some((pace, serving)) if Instant::now() < pace.next => serving,
+                last => {
                     let serving = Box::pin(self.find_serving(index)).await;
-                    probed.insert((Instant::now(), serving)).1
+                    // A member that is found silent must not be taken for silent for long.
+                    let last = last.map(|it| it.0).filter(|_| serving.index == index);
+                    probed.insert((Pace::after_probe(last, Instant::now()), serving)).1
                 }
             };
             if serving.index != index || (term > 0 && serving.term > term) {
@@ -165,13 +187,40 @@ impl Members {
 
     /// Also gives how long the probe that it answered took.
     async fn until_serving(&self, index: usize) -> (Serving, Duration) {
+        let first = Instant::now();
         loop {
             let (began, channel) = (Instant::now(), self.all[index].channel.clone());
             if let Ok(MemberList { header, .. }) = unary(channel, MEMBER_LIST, ()).await {
                 self.note_term(header.raft_term);
                 return (Serving { index, term: header.raft_term }, began.elapsed());
             }
-            sleep(LATE).await;
+            // Every node asks every member meanwhile, and they have a leader to elect.
+            sleep(LATE.max(first.elapsed() / 2)).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn probes_are_quick_through_an_election_and_rare_while_etcd_stays_slow() {
+        let (mut now, mut pace) = (Instant::now(), None::<Pace>);
+        let mut probes_in = |seconds: u32, is_late: bool| {
+            let mut probes = 0;
+            for _ in 0..seconds * 20 {
+                now += LATE;
+                if is_late && pace.is_none_or(|it| now >= it.next) {
+                    pace = Some(Pace::after_probe(pace, now));
+                    probes += 1;
+                }
+            }
+            probes
+        };
+        assert_eq!(probes_in(3, true), 30);
+        assert!((300..=303).contains(&probes_in(600, true)));
+        probes_in(62, false);
+        assert_eq!(probes_in(3, true), 30);
     }
 }

@@ -8,6 +8,7 @@ pub mod hung_peers;
 pub mod no_majority;
 pub mod power_cuts;
 pub mod readiness;
+mod registry_load;
 pub mod severed;
 mod waiting_clients;
 mod waiting_copies;
