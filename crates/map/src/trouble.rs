@@ -96,6 +96,12 @@ impl Map {
         troubles
     }
 
+    /// Whether all that is wrong is that disks which are up have missed writes, and something is.
+    pub fn is_only_catching_up(&self) -> bool {
+        let troubles = self.troubles();
+        !troubles.is_empty() && troubles.iter().all(|it| matches!(it, Trouble::Behind { .. }))
+    }
+
     /// The partitions in which members that are up can get their votes back only with `absent`.
     pub fn awaiting(&self, absent: &Disk) -> impl Iterator<Item = PartitionId> {
         let is_away = absent.presence != Presence::Up && !absent.is_lost();

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use cairn_map::{Disk, DiskId, Map};
+use cairn_map::{Disk, DiskId, Map, OpenMarks};
 use futures::future::join_all;
 
 use super::Host;
@@ -11,6 +11,9 @@ use crate::{DiskReport, NodeReport};
 
 /// A drive that was read so lately is not probed. Anybody may ask for health, and a probe costs a seek.
 const FRESH_FOR: Duration = Duration::from_millis(200);
+
+/// A disk that was late for a write gets so many times `peer_timeout` to catch up, before that is a fault.
+const CATCH_UP_TIMEOUTS: u32 = 4;
 
 /// What keeps a disk from standing in for another.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +55,15 @@ pub fn place(map: &Map, disk: DiskId) -> String {
 }
 
 impl Host {
+    /// Gives the marks of the present map a few moments to go, while what is left of them `matters`.
+    pub(super) async fn outlast_marks(&self, matters: impl Fn(&Map) -> bool) -> OpenMarks {
+        let (mut open, limit) =
+            (OpenMarks::of(&self.node.map()), self.upkeep.peer_timeout * CATCH_UP_TIMEOUTS);
+        let gone = self.follower().until(|later| !matters(&open.review(later)));
+        self.node.env.runtime.within(limit, gone).await;
+        open
+    }
+
     /// A report for an operator who is about to act on it. An idle drive may have died since it was
     /// last read, so each is read first. One that is slow to answer is left to its watchdog.
     pub(super) async fn fresh_report(&self) -> NodeReport {

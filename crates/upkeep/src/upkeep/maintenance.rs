@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use cairn_map::{Change, DiskId, Map, NodeId, Presence, registry};
+use cairn_map::{Change, Disk, DiskId, Map, NodeId, Presence, registry};
 
 use super::Host;
 use super::fitness::{Fault, place};
@@ -42,13 +42,23 @@ impl Host {
         nodes: &BTreeSet<NodeId>,
         stopping: &BTreeSet<NodeId>,
     ) -> Result<Vec<String>, registry::Error> {
+        let waits_only_for_marks = |map: &Map| {
+            let is_catching_up = |it: &Disk| {
+                let stays = it.presence == Presence::Up && !nodes.contains(&it.node);
+                stays && it.unsynced.is_empty() && !it.behind.is_empty()
+            };
+            let blockers = map.stop_blockers(nodes, |_| true);
+            !blockers.is_empty() && blockers.keys().all(|&id| is_catching_up(map.seated(id)))
+        };
+        self.follower().refresh().await?;
+        let mut open_marks = self.outlast_marks(waits_only_for_marks).await;
         let answers = self.ask_for_reports().await.into_iter();
         let reports = BTreeMap::from_iter(answers.filter_map(|(node, answer)| match answer {
             Some(Answer::Report(report)) => Some((node, report)),
             _ => None,
         }));
         // Afterwards, so that the map knows of whatever opening a node has reported.
-        let map = self.follower().refresh().await?;
+        let map = open_marks.review(&*self.follower().refresh().await?);
         let report_of = |node| match reports.get(&node) {
             _ if map.maintenance_until_ms(node).is_some() => Err("is in maintenance"),
             _ if stopping.contains(&node) => Err("is stopping"),

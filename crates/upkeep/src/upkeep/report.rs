@@ -80,15 +80,7 @@ impl Host {
         // Afterwards, so that the map knows of whatever opening a node has reported.
         runtime.within(self.upkeep.peer_timeout, self.follower().refresh()).await;
         // A healthy disk that missed one write catches up in moments, which is no news.
-        let is_passing = |map: &Map| {
-            let troubles = map.troubles();
-            !troubles.is_empty() && troubles.iter().all(|it| matches!(it, Trouble::Behind { .. }))
-        };
-        runtime
-            .within(self.upkeep.peer_timeout, self.follower().until(|map| !is_passing(map)))
-            .await;
-
-        let map = self.node.map();
+        let map = self.outlast_marks(Map::is_only_catching_up).await.review(&self.node.map());
         let vouching = self.vouching_trouble(&map, &answers).await;
         Diagnosis { releases, ..self.judge_cluster(&map, answers, vouching) }
     }

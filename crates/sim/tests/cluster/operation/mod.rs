@@ -2,6 +2,7 @@
 
 pub mod commands;
 pub mod growth;
+mod late_disks;
 pub mod maintenance;
 pub mod old_notes;
 pub mod scale;

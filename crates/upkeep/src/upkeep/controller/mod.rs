@@ -13,8 +13,8 @@ use std::hash::{Hash, Hasher};
 
 use cairn_map::placement::{Obstacles, RELIEF_FILL_PERCENT, Reason};
 use cairn_map::{
-    Change, Disk, DiskId, Epoch, Level, Loss, Map, NodeId, PartitionId, Presence, Shortfall,
-    placement, registry,
+    Change, Disk, DiskId, Epoch, Level, Loss, Map, NodeId, OpenMarks, PartitionId, Presence,
+    Shortfall, placement, registry,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -61,6 +61,8 @@ struct Controller<'a> {
     early_reliefs: EarlyReliefs,
     /// The disks that are given up, and answered when they were last asked.
     doomed: BTreeSet<DiskId>,
+    /// What a split that is due still waits for.
+    marks_before_split: Option<OpenMarks>,
     lost_disks: usize,
     /// How many had been added then, and had yet to open.
     unopened_disks: usize,
@@ -84,6 +86,7 @@ impl<'a> Controller<'a> {
             least_used_bytes: BTreeMap::new(),
             early_reliefs: EarlyReliefs::default(),
             doomed: BTreeSet::new(),
+            marks_before_split: None,
             lost_disks: 0,
             unopened_disks: 0,
             moving: 0,
@@ -255,17 +258,16 @@ impl<'a> Controller<'a> {
         let tried = self.reliefs.iter().filter(|(_, (_, due))| now < *due).map(|(&id, _)| id);
         obstacles.tried = tried.collect();
         self.early_reliefs.inform(&mut obstacles, now, upkeep.report_every);
+        let split = self.due_split(map);
         let shape = shape(map, &obstacles);
         let still_good =
             self.planned.is_some_and(|(made_for, until)| made_for == shape && now < until);
-        if still_good || now < self.hold_until {
+        if (still_good && split.is_none()) || now < self.hold_until {
             return Vec::new();
         }
         self.planned = Some((shape, now + upkeep.report_every * PLAN_PERIODS));
 
-        if let Some(split) = placement::split(map, upkeep.partitions_per_disk)
-            && map.troubles().is_empty()
-        {
+        if let Some(split) = split {
             return vec![split];
         }
         let stored_bytes = stored_bytes(map, self.liveness.reports());
@@ -287,6 +289,16 @@ impl<'a> Controller<'a> {
             }
         }
         due.into_iter().map(|step| step.change).collect()
+    }
+
+    /// A split voids the rounds under way, so it waits until the cluster is whole.
+    fn due_split(&mut self, map: &Map) -> Option<Change> {
+        let open = self.marks_before_split.take();
+        let split = placement::split(map, self.host.upkeep.partitions_per_disk)?;
+        let mut open = open.unwrap_or_else(|| OpenMarks::of(map));
+        let view = open.review(map);
+        self.marks_before_split = view.is_only_catching_up().then_some(open);
+        view.troubles().is_empty().then_some(split)
     }
 
     /// Forgets the tries that are no longer needed, and makes all pauses as short as the first if there
