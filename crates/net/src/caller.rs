@@ -4,6 +4,7 @@ use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 #[cfg(test)]
@@ -64,6 +65,7 @@ pub(crate) struct Caller {
     window: Arc<Semaphore>,
     state: Mutex<State>,
     queued: Notify,
+    sent_calls: AtomicU64,
 }
 
 enum State {
@@ -91,7 +93,12 @@ impl Waiter {
 impl Caller {
     pub(crate) fn new(address: SocketAddr, dialer: Arc<Dialer>) -> Self {
         let window = Arc::new(Semaphore::new(WINDOW_BYTES));
-        Self { address, dialer, window, state: Mutex::new(State::Unused), queued: Notify::new() }
+        let (queued, sent_calls) = Default::default();
+        Self { address, dialer, window, state: Mutex::new(State::Unused), queued, sent_calls }
+    }
+
+    pub(crate) fn sent_calls(&self) -> u64 {
+        self.sent_calls.load(Relaxed)
     }
 
     pub(crate) fn is_down(&self) -> bool {
@@ -191,6 +198,7 @@ impl Caller {
                         tokio::task::yield_now().await;
                     }
                     self.take_queued(&mut batch);
+                    self.sent_calls.fetch_add(batch.len() as u64, Relaxed);
                     for (message, waiter) in batch.drain(..) {
                         call.0 += 1;
                         sent.insert(call, waiter);

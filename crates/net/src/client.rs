@@ -40,6 +40,11 @@ impl Client {
         Self { dialer: self.dialer.clone(), peers: Arc::default() }
     }
 
+    /// How many calls it has sent, to all peers together.
+    pub fn sent_calls(&self) -> u64 {
+        self.peers.load().values().map(|it| it.0.small.sent_calls() + it.0.bulk.sent_calls()).sum()
+    }
+
     /// The peer that listens at `address`. Nothing is dialed before the first call.
     pub fn peer(&self, address: SocketAddr) -> Peer {
         loop {

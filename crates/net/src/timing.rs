@@ -37,14 +37,8 @@ pub(crate) struct Pulse {
     timer: Pin<Box<Sleep>>,
     beat: Duration,
     idle: Duration,
-    state: Activity,
-}
-
-#[derive(PartialEq)]
-enum Activity {
-    Stirred,
-    Calm,
-    Dozing,
+    /// Whether the timer is set for a beat.
+    is_stirred: bool,
 }
 
 pub(crate) enum Tick {
@@ -55,34 +49,24 @@ pub(crate) enum Tick {
 impl Pulse {
     pub(crate) fn new(timing: Timing) -> Self {
         let beat = timing.silence / SILENT_BEATS;
-        let timer = Box::pin(tokio::time::sleep(beat));
-        Self { timer, beat, idle: timing.idle, state: Activity::Calm }
+        let timer = Box::pin(tokio::time::sleep(timing.idle));
+        Self { timer, beat, idle: timing.idle, is_stirred: false }
     }
 
     /// Notes that the connection is in use, which earns it one more beat.
     pub(crate) fn stir(&mut self) {
-        if self.state == Activity::Dozing {
+        if !std::mem::replace(&mut self.is_stirred, true) {
             self.wake_after(self.beat);
         }
-        self.state = Activity::Stirred;
     }
 
     pub(crate) async fn tick(&mut self) -> Tick {
-        loop {
-            self.timer.as_mut().await;
-            match self.state {
-                Activity::Stirred => {
-                    self.state = Activity::Calm;
-                    self.wake_after(self.beat);
-                    return Tick::Beat;
-                }
-                Activity::Calm => {
-                    self.state = Activity::Dozing;
-                    self.wake_after(self.idle);
-                }
-                Activity::Dozing => return Tick::Idle,
-            }
+        self.timer.as_mut().await;
+        if !std::mem::take(&mut self.is_stirred) {
+            return Tick::Idle;
         }
+        self.wake_after(self.idle);
+        Tick::Beat
     }
 
     fn wake_after(&mut self, pause: Duration) {

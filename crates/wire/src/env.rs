@@ -45,6 +45,12 @@ pub trait Runtime: Send + Sync + 'static {
     /// Done after `duration`.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 
+    /// Done after `period` at most, for a chore that is repeated for ever. A runtime may end it up to
+    /// a second early, so that all chores wake the process together: waking costs more than most of them.
+    fn nap(&self, period: Duration) -> BoxFuture<'static, ()> {
+        self.sleep(period)
+    }
+
     /// Runs `task` until it ends or the node's process does.
     fn spawn(&self, task: BoxFuture<'static, ()>);
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::RwLock;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use super::{Daemon, FlashLog};
 use crate::config::Config;
@@ -87,7 +87,7 @@ impl Daemon {
 
     pub async fn keep_opening_missing_disks(self: Arc<Self>) {
         loop {
-            sleep(LOOK_FOR_MISSING_EVERY).await;
+            crate::node::runtime::nap(LOOK_FOR_MISSING_EVERY).await;
             self.open_missing_disks().await;
         }
     }

@@ -8,6 +8,7 @@ use cairn_s3::Hosts;
 
 use super::Daemon;
 use crate::config::Config;
+use crate::node::runtime::nap;
 use crate::secrets;
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
@@ -27,7 +28,7 @@ impl Daemon {
     pub async fn keep_saving_seen_hosts(self: Arc<Self>) {
         let mut saved = self.hosts.seen();
         while self.host().is_ok_and(|it| !it.node().map().refuses_unknown_hosts()) {
-            tokio::time::sleep(SAVE_EVERY).await;
+            nap(SAVE_EVERY).await;
             let (seen, path) = (self.hosts.seen(), file(&self.config));
             if seen.keys().ne(saved.keys()) {
                 let json = serde_json::to_vec(&seen).expect("plain data always encodes");

@@ -28,6 +28,10 @@ impl Network {
         self.node.get_or_init(|| node.clone());
     }
 
+    pub fn sent_calls(&self) -> u64 {
+        [&self.client].into_iter().chain(&self.spares).map(Client::sent_calls).sum()
+    }
+
     pub fn peer_at(&self, address: SocketAddr) -> Peer {
         self.client.peer(address)
     }

@@ -18,7 +18,6 @@ use cairn_store::{Block, Handle, Header, Key, Span, Start, Version};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// A copy is replaced at most so often, as the map of a large cluster takes megabytes. But it is at once
 /// after a rebuild of the registry, since a rebuild from an earlier map would not lead past that one.
 const REPLACE_EVERY: Duration = Duration::from_secs(600);
@@ -36,7 +35,7 @@ fn key() -> Key {
 pub async fn keep_on_each_disk(host: Arc<Host>) {
     let mut due = BTreeMap::new();
     loop {
-        let map = host.node().map();
+        let (opened, map) = (host.server.attached.notified(), host.node().map());
         if is_worth_keeping(&map) {
             let mut encoded = None;
             for replica in host.replicas() {
@@ -51,8 +50,14 @@ pub async fn keep_on_each_disk(host: Arc<Host>) {
                 }
             }
         }
+        let standing = |map: &Map| (is_worth_keeping(map), map.rebuilt_at());
+        let before = standing(&map);
         drop(map);
-        sleep(LOOK_EVERY).await;
+        tokio::select! {
+            () = opened => {}
+            _ = host.node().map_where(|map| standing(map) != before) => {}
+            () = super::runtime::nap(RETRY_EVERY / 2) => {}
+        }
     }
 }
 

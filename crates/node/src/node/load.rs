@@ -8,6 +8,9 @@ use crate::policy::{Monitor, Promise, Share, Signal};
 use crate::route::Seat;
 use crate::{Error, Node};
 
+/// The log of control loops looks at the breakers of so many disks each time, on average.
+const DISKS_PER_LOOK: usize = 500;
+
 impl Node {
     /// Whether to begin a client's read. If not, tell the client to slow down.
     pub fn admits_read(&self) -> bool {
@@ -114,9 +117,16 @@ impl Node {
     /// Logs when each control loop starts and stops acting. It never ends.
     pub async fn log_control_loops(self: Arc<Self>) {
         let (mut monitor, count) = (Monitor::default(), |it| Signal::Count(self.counters.get(it)));
+        let (mut avoids_disks, mut looks_to_skip) = (false, 0);
         loop {
             // No period of shedding is short enough to be missed.
-            self.env.runtime.sleep(SHED_HOLD_TIME).await;
+            self.env.runtime.nap(SHED_HOLD_TIME).await;
+            if looks_to_skip == 0 {
+                avoids_disks = self.avoided_disks() > 0;
+                looks_to_skip = self.peek_map().disks().count() / DISKS_PER_LOOK;
+            } else {
+                looks_to_skip -= 1;
+            }
             let (admission, now) = (&self.admission, self.now());
             for (doing, signal) in [
                 (
@@ -128,7 +138,7 @@ impl Node {
                 ("holding refusals back", count(Event::HeldRefusal)),
                 ("refusing work for lack of memory or a full disk queue", count(Event::Overload)),
                 ("hedging reads", count(Event::Hedge)),
-                ("avoiding failed or slow disks", Signal::Level(self.avoided_disks() > 0)),
+                ("avoiding failed or slow disks", Signal::Level(avoids_disks)),
                 ("redirecting reads from busy disks", count(Event::Occupied)),
                 ("dropping stragglers from streamed puts", count(Event::Straggler)),
                 ("recording stragglers as behind", count(Event::Behind)),

@@ -42,6 +42,8 @@ struct Tracker {
     latency: LatencyEstimator,
     /// Counted only up to [`LATENCY_SAMPLES`].
     answers: AtomicU32,
+    /// Whether it has answered since the check of readiness last looked. Kept only for votes.
+    was_heard: AtomicBool,
     /// These three are kept only for writes.
     nearly_full: AtomicBool,
     /// It had no room for the last put that it was asked about.
@@ -111,6 +113,20 @@ impl DiskHealth {
             return;
         }
         tracker.latency.sample(latency);
+    }
+
+    /// Notes that `disk` has served a call.
+    pub fn note_heard(&self, disk: DiskId) {
+        let was_heard = &self.tracker(disk, Cost::Memory).was_heard;
+        // Nearly always there is nothing to write, and every core can keep its copy of the line.
+        if !was_heard.load(Relaxed) {
+            was_heard.store(true, Relaxed);
+        }
+    }
+
+    /// Whether it has done so since this was last asked.
+    pub fn take_heard(&self, disk: DiskId) -> bool {
+        self.tracker(disk, Cost::Memory).was_heard.swap(false, Relaxed)
     }
 
     /// A hedged read was finished without `disk`, by one that was asked later. The wait so far is

@@ -104,7 +104,7 @@ impl RestoreGuard {
     /// nothing else would show that it has been mended.
     pub async fn keep_retrying_saves(&self) {
         loop {
-            self.node.env.runtime.sleep(self.upkeep.report_every).await;
+            self.node.env.runtime.nap(self.upkeep.report_every).await;
             let failed: Vec<_> = self.archive.failures.lock().keys().copied().collect();
             for file in failed {
                 // The outcome is noted as any other is.

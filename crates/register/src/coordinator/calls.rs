@@ -194,6 +194,9 @@ impl Calls {
             return self.breaker(seat, Cost::Memory).trip(node.now());
         }
         self.breaker(seat, Cost::Memory).reset();
+        if response.is_ok() {
+            node.health.note_heard(disk);
+        }
         match (response, purpose.cost()) {
             // A read may also be refused for lack of memory.
             (Err(Refusal::Busy), _) if purpose != Purpose::Open => {

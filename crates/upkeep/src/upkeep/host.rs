@@ -329,6 +329,11 @@ impl Host {
         self.node.env.runtime.sleep(duration).await;
     }
 
+    /// See [`Runtime::nap`](crate::Runtime::nap).
+    pub(super) async fn nap(&self, period: Duration) {
+        self.node.env.runtime.nap(period).await;
+    }
+
     /// How long to let changes to the map pile up before looking at them. They come more often in
     /// a larger cluster, and this keeps what they cost each node the same.
     pub(super) fn debounce(&self) -> Duration {

@@ -145,7 +145,7 @@ impl Host {
     pub(super) async fn keep_probing(&self) {
         let job = self.node.job("probe", None, "silent peers");
         loop {
-            self.sleep(self.upkeep.silent_after).await;
+            self.nap(self.upkeep.silent_after).await;
             let mut peers: Vec<_> = self.reach.unanswered.lock().keys().copied().collect();
             job.set_left(peers.len());
             if peers.is_empty() {

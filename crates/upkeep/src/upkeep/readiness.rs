@@ -1,4 +1,7 @@
 //! Whether clients should be sent to this node, which it finds out by trying.
+//!
+//! Only a full check makes a node ready, or unready. While that has passed, a spot check of one key stands
+//! in for it, and anything amiss there brings the full check back at once.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -62,19 +65,46 @@ impl Readiness {
 
     async fn keep_checking(self: Arc<Self>, retry_after: Duration) {
         let job = self.node.job("check-readiness", None, "times");
-        loop {
-            let failure = job.attempt(Blocker::Peers, self.check()).await.err();
+        self.node.map_where(|map| map.partition_count() > 0).await;
+        for turn in 0.. {
+            let failure = job.attempt(Blocker::Peers, self.check(turn)).await.err();
             let now = self.node.now();
             {
                 let mut checks = self.checks.lock();
                 *checks = (if failure.is_none() { Some(now) } else { checks.0 }, failure);
             }
-            let soon = failure == Some(Unready::NoQuorum);
-            self.node.env.runtime.sleep(if soon { retry_after } else { self.grace / 4 }).await;
+            let runtime = &self.node.env.runtime;
+            match failure {
+                Some(Unready::NoQuorum) => runtime.sleep(retry_after).await,
+                _ => runtime.nap(self.grace / 4).await,
+            }
         }
     }
 
-    async fn check(&self) -> Result<(), Unready> {
+    async fn check(&self, turn: usize) -> Result<(), Unready> {
+        let (passed, failure) = *self.checks.lock();
+        match (passed, failure) {
+            (Some(_), None) if self.passes_spot_check(turn).await => Ok(()),
+            // Each reading of the clocks dials other nodes, and a cluster that is starting has no time for that.
+            (None, None) | (_, Some(Unready::NoQuorum))
+                if !self.coordinator.reaches_most_keys(self.grace / 2).await =>
+            {
+                Err(Unready::NoQuorum)
+            }
+            _ => self.check_fully().await,
+        }
+    }
+
+    async fn passes_spot_check(&self, turn: usize) -> bool {
+        let runtime = &self.node.env.runtime;
+        let peer_ms = runtime.within(self.grace / 16, self.coordinator.spot_check(turn)).await;
+        let is_near = |it: u64| {
+            Duration::from_millis(it.abs_diff(runtime.wall_ms())) <= self.max_clock_error / 2
+        };
+        peer_ms.flatten().is_some_and(is_near) && self.guard.trusts_catalog()
+    }
+
+    async fn check_fully(&self) -> Result<(), Unready> {
         let (node, limit) = (&self.node, self.grace / 2);
         let clock_error = async {
             let time = node.env.runtime.within(limit, node.cluster_time()).await?.ok()?;
@@ -85,7 +115,7 @@ impl Readiness {
         match futures::join!(self.coordinator.reaches_most_keys(limit), clock_error) {
             (_, Some(error)) if error > self.max_clock_error => Err(Unready::WrongClock(error)),
             (false, _) => Err(Unready::NoQuorum),
-            // Last, as it asks every node, which would slow a cluster that is starting.
+            // Last, as most nodes are asked, which would slow a cluster that is starting.
             (true, _) => {
                 self.guard.come_to_trust_catalog().await.or(Err(Unready::UnconfirmedCatalog))
             }

@@ -382,7 +382,7 @@ impl Host {
         loop {
             self.persist(|| job.attempt(Blocker::StateDir, self.archive_flush_counts())).await;
             self.report_due.notify_one();
-            self.sleep(self.upkeep.report_every).await;
+            self.nap(self.upkeep.report_every).await;
         }
     }
 

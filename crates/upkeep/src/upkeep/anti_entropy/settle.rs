@@ -64,8 +64,14 @@ impl Host {
         let (mut backoff, mut comparisons) = (Backoff::new(shortest, longest), 0);
         let (mut news_at, mut retry_at, mut save_at) = Default::default();
         let (mut absentees, mut were_away) = (Absentees::default(), 0);
+        let (mut counted_in, mut was_idle) = (None, false);
         loop {
-            self.sleep(shortest).await;
+            // Busy disks had better not all begin their passes at the same moment.
+            if was_idle {
+                self.nap(shortest).await
+            } else {
+                self.sleep(shortest).await
+            }
             let Ok(table) = self.table(disk).await else { continue };
             let (map, now) = (self.node.map(), self.node.now());
             let may_settle = |(&id, it): (&PartitionId, &Entries)| {
@@ -76,7 +82,8 @@ impl Host {
                 let is_news = it.is_filling_up() || (it.has_news() && now >= news_at);
                 (is_news, now >= retry_at && it.partitions().iter().any(may_settle))
             });
-            if is_news || is_retry {
+            was_idle = !is_news && !is_retry;
+            if !was_idle {
                 let (differing, peers) = self.settle(disk, &table, true).await.unwrap_or_default();
                 comparisons = if differing.is_empty() { 0 } else { comparisons + 1 };
                 if comparisons == COMPARISONS {
@@ -91,10 +98,12 @@ impl Host {
                 }
                 (news_at, retry_at) = (now + pause, now + backoff.next_delay().max(pause));
             }
-            let away = map.disks().filter(|it| it.presence != Presence::Up).count();
-            if std::mem::replace(&mut were_away, away) < away {
-                // The nodes soon forget what they have acknowledged.
-                retry_at = now;
+            if counted_in.replace(map.epoch()) != Some(map.epoch()) {
+                let away = map.disks().filter(|it| it.presence != Presence::Up).count();
+                if std::mem::replace(&mut were_away, away) < away {
+                    // The nodes soon forget what they have acknowledged.
+                    retry_at = now;
+                }
             }
             if now >= save_at {
                 save_at = now + longest;

@@ -242,12 +242,12 @@ impl Host {
                 if let Some(bytes) = disk.digests.marker_bytes(&self.node.map()).await {
                     disk.replica.keep_for_markers(bytes);
                 }
-                self.sleep(self.upkeep.report_every).await;
+                self.nap(self.upkeep.report_every).await;
             }
         };
         let ticks = async {
             loop {
-                self.sleep(self.upkeep.report_every).await;
+                self.nap(self.upkeep.report_every).await;
                 for (control, active) in disk.replica.store.tick() {
                     let change = if active { "started" } else { "stopped" };
                     tracing::info!(disk = %disk.id(), control, "a control loop has {change}");

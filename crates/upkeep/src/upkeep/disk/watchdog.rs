@@ -161,7 +161,7 @@ impl Watchdog {
     /// a read to do.
     pub async fn watch(&self, runtime: &dyn Runtime, upkeep: &Upkeep) {
         loop {
-            runtime.sleep(upkeep.silent_after).await;
+            runtime.nap(upkeep.silent_after).await;
             let is_unproven = !self.recent.lock().has_read.load(SeqCst) || self.is_unreadable();
             let probe = OptionFuture::from(is_unproven.then(|| self.probe()));
             let cohort = self.due();

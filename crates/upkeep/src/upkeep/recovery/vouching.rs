@@ -79,7 +79,7 @@ impl Host {
             }
             job.attempt(Blocker::Registry, self.follow_run()).await.ok();
             let looks = if self.trust().waits() { 4 } else { 1 };
-            self.sleep(self.upkeep.report_every / looks).await;
+            self.nap(self.upkeep.report_every / looks).await;
         }
     }
 
@@ -140,7 +140,7 @@ impl Host {
             };
             job.attempt(Blocker::Registry, look).await.ok();
             let looks = if self.trust().waits() { 2 } else { 1 };
-            self.sleep(self.upkeep.report_every / looks).await;
+            self.nap(self.upkeep.report_every / looks).await;
         }
     }
 
