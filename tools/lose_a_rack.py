@@ -1,29 +1,33 @@
 #!/usr/bin/env python3
-"""Runs a cluster on this machine under load, takes a rack away, and counts etcd's calls and bytes.
+"""Runs many nodes on this machine through the loss of a rack, and prints what each event costs.
 
-Each node and each of three members of etcd is a process, in a network namespace that ends with the run. `cairn bench`
-sends the load to the other racks and checks every answer. It exits with 1 if a request failed or an answer was wrong.
-It needs root, `unshare`, `ip` and `etcd`. See docs/bench.md.
+The cluster starts, idles, and takes load with listings. A rack and a member of etcd are lost, the rack is given up, the
+cluster becomes whole, and the rack returns. Each node and each member is a process, in namespaces that end with the run.
+The load goes to the other racks, and every answer is checked. It exits with 1 if a request failed or took over a second.
+It needs root, `unshare`, `ip`, `taskset`, `etcd` and boto3. See docs/bench.md.
 """
 
 import argparse
-import http.client
-import json
 import os
-import re
 import resource
+import shutil
 import signal
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
 
-Process = subprocess.Popen[bytes]
-MEMBERS = [f"127.0.2.{number}" for number in (1, 2, 3)]
-COLUMNS = "second  requests  failed  get p99  put p99  longest | etcd calls/s  KB/s in  KB/s out  cores | nodes' cores  GiB  threads"
+from local_fleet import Counts, Fleet
+from steady_load import Load, quantile_ms
+
+LONGEST_MS = 1000
+COSTS = f"{'event':26} seconds     calls   packets  deltas | etcd calls  writes  MB out   MiB | for a node: calls/s  cpu ms/s  peak MiB"
+REQUESTS = f"{'event':26} requests  failed | p99 in ms: get    put   list | longest"
 
 
 def arguments() -> argparse.Namespace:
@@ -32,179 +36,166 @@ def arguments() -> argparse.Namespace:
     add("cairn", type=os.path.abspath, help="the program")
     add("--nodes", type=int, default=12, help="how many nodes")
     add("--disks", type=int, default=2, help="how many disks each has")
-    add("--racks", type=int, default=3, help="how many racks")
-    add("--rate", type=int, default=1000, help="requests a second")
+    add("--racks", type=int, default=4, help="how many racks")
+    add("--rate", type=int, default=1000, help="requests a second; with 0 the run ends after the idle time")
+    add("--listing-percent", type=float, default=2, help="the share of them that list a folder of 100 names")
+    add("--bucket-options", default="", help="what `create-bucket` is given for the folders")
     add("--objects", type=int, default=10000, help="how many are stored")
+    add("--idle", type=int, default=10, help="seconds with no load, once the nodes have had as long to calm down")
     add("--before", type=int, default=10, help="seconds of load before the rack goes")
-    add("--after", type=int, default=20, help="seconds of load after that; with 0 it stays")
-    add("--every", type=int, default=5, help="seconds for each line of the table")
+    add("--after", type=int, default=20, help="seconds from then until it is given up; with 0 it stays")
+    add("--restart-racks", type=int, default=0, help="last, restart so many racks in turn, by the runbook")
     add("--kill", action="store_true", help="close the rack's connections, where it would only go silent")
-    add("--member", choices=["follower", "leader"], help="the member of etcd that goes with the rack")
+    add("--member", choices=["follower", "leader", "none"], default="follower", help="the member of etcd that goes with the rack")
     add("--election-ms", type=int, default=1000, help="etcd's election timeout, which is ten heartbeats")
-    add("--memory-gib", type=float, default=16, help="give up if the nodes take more")
+    add("--patience", type=int, default=600, help="give up if an event takes more seconds")
+    add("--memory-gib", type=float, default=16, help="give up if the nodes and their files take more")
     add("--dir", default="/dev/shm", help="where the disks' files go")
-    add("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of each node, such as cluster.rebuild_after=20s")
+    add("--logs", type=os.path.abspath, help="keep the logs in this folder")
+    add("--set", action="append", default=[], metavar="NAME=VALUE", help="a setting of each node, such as cluster.memory_snapshots=true")
     add("--inside", type=Path, help=argparse.SUPPRESS)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if not 3 <= options.racks <= options.nodes or not 0 <= options.restart_racks < options.racks:
+        parser.error("give three racks or more, a node for each, and fewer to restart than there are")
+    return options
 
 
-def fetch(host: str, port: int, path: str) -> str | None:
-    connection = http.client.HTTPConnection(host, port, timeout=30)
-    try:
-        connection.request("GET", path)
-        response = connection.getresponse()
-        return response.read().decode() if response.status == 200 else None
-    except (OSError, http.client.HTTPException):
-        return None
-    finally:
-        connection.close()
+@dataclass
+class Event:
+    name: str
+    began: float
+    ended: float
 
 
-def total(pages: str, metric: str) -> float:
-    return sum(map(float, re.findall(rf"^{metric}(?:{{.*}})? (\S+)$", pages, re.MULTILINE)))
+class Ledger:
+    """Prints the costs of each event as it ends. What lies between two counts for the second, but for processor time."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.events: list[Event] = []
+        self.restart()
+
+    def restart(self) -> None:
+        self.since, self.counts = time.time(), self.fleet.counts()
+
+    @contextmanager
+    def event(self, name: str) -> Iterator[None]:
+        fleet = self.fleet
+        fleet.peak_mib, began, seconds_before = 0, time.time(), fleet.processor_seconds()
+        yield
+        fleet.check()
+        seconds, ended = fleet.processor_seconds() - seconds_before, time.time()
+        since, before = self.since, self.counts
+        self.restart()
+        self.events.append(Event(name, since, ended))
+        made: Counts = defaultdict(float, {it: count - before[it] for it, count in self.counts.items()})
+        nodes = sum(it not in fleet.paused for it in fleet.nodes.values())
+        print(
+            f"{name:26} {ended - began:7.1f} {made['calls']:9.0f} {made['packets']:9.0f} {made['epoch']:7.0f} |"
+            f" {made['etcd_calls']:10.0f} {made['etcd_writes']:7.0f} {made['etcd_bytes'] / 1e6:7.2f}"
+            f" {self.counts['etcd_resident'] / 2**20:5.0f} |"
+            f" {made['calls'] / nodes / (ended - since):19.1f} {seconds * 1000 / nodes / (ended - began):9.2f} {fleet.peak_mib:9.0f}",
+            flush=True,
+        )
 
 
-def address(node: int) -> str:
-    return f"127.1.{node // 250}.{node % 250 + 1}"
+def lose_a_rack(fleet: Fleet, ledger: Ledger) -> None:
+    options, rack = fleet.options, fleet.rack(1)
+    members = [] if options.member == "none" else [fleet.member_that_is(options.member)]
+    with ledger.event(f"a rack of {len(rack)} is lost"):
+        if options.kill:
+            fleet.end(rack, members, signal.SIGKILL)
+        else:
+            fleet.pause(rack, members)
+        fleet.wait(options.after / 2)
+    with ledger.event("it stays away"):
+        fleet.wait(options.after / 2)
+    with ledger.event("given up, until whole"):
+        for node in rack:
+            fleet.insist("give-up", f"n{node}")
+        fleet.wait_until_whole()
+    with ledger.event("it returns, until settled"):
+        if not options.kill:
+            fleet.end(rack, members, signal.SIGKILL)
+        fleet.start_members(members)
+        fleet.start_nodes(rack)
+        fleet.wait_until_ready(rack)
+        # The controller must first see that they are back.
+        fleet.wait(5)
+        fleet.insist("wait", f"--timeout={options.patience}s")
 
 
-class Cluster:
-    def __init__(self, options: argparse.Namespace) -> None:
-        self.options = options
-        self.folder: Path = options.inside
-        self.nodes: list[Process] = []
-        self.members = {host: self.start_member(host) for host in MEMBERS}
-        self.wait_until("etcd serves", lambda: all(fetch(host, 2379, "/health") for host in MEMBERS))
-        self.start_nodes()
-        self.wait_until("the cluster is whole", lambda: fetch(address(0), 9001, "/health/whole") is not None)
-
-    def spawn(self, name: str, command: list[str]) -> Process:
-        with (self.folder / f"{name}.log").open("a") as log:
-            # Linux may share processors out by session, and each process stands for a machine.
-            return subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
-
-    def start_member(self, host: str) -> Process:
-        command = ["etcd", f"--name={host}", f"--data-dir={self.folder / host}"]
-        command += [f"--{name}-client-urls=http://{host}:2379" for name in ("listen", "advertise")]
-        command += [f"--{name}-peer-urls=http://{host}:2380" for name in ("listen", "initial-advertise")]
-        command += [f"--election-timeout={self.options.election_ms}", f"--heartbeat-interval={self.options.election_ms // 10}"]
-        return self.spawn(host, [*command, "--initial-cluster=" + ",".join(f"{it}=http://{it}:2380" for it in MEMBERS)])
-
-    def start_nodes(self) -> None:
-        options, folder = self.options, self.folder
-        (folder / "hosts").write_text("".join(f"{address(it)} rack{it % options.racks} n{it}\n" for it in range(options.nodes)))
-        command = [options.cairn, "setup", f"{folder}/hosts", f"--out={folder}/cluster", f"--state-dir={folder}/{{name}}-state"]
-        command += ["--etcd", ",".join(f"http://{host}:2379" for host in MEMBERS)]
-        command += ["--disks", ",".join(f"{folder}/{{name}}-disk{disk}" for disk in range(options.disks))]
-        command += [f"--set={it}" for it in ("storage.file_size=256MiB", "storage.cache_size=16MiB", "threads=2", *options.set)]
-        subprocess.run(command, stdout=subprocess.DEVNULL, check=True)
-        for it in range(options.nodes):
-            self.nodes.append(self.spawn(f"n{it}", [options.cairn, "node", f"--config={folder}/cluster/nodes/n{it}.toml", "--format"]))
-
-    def wait_until(self, what: str, condition: Callable[[], bool]) -> None:
-        began = time.monotonic()
-        while not condition():
-            self.usage()
-            if time.monotonic() - began > 600:
-                sys.exit(f"gave up waiting until {what}")
-            time.sleep(0.5)
-        print(f"{what} after {time.monotonic() - began:.0f} s", flush=True)
-
-    def usage(self) -> dict[str, float]:
-        """What the nodes take together. Ends the run if one has ended, or they take too much memory."""
-        for number, node in enumerate(self.nodes):
-            if node.returncode is None and node.poll() is not None:
-                sys.exit(f"n{number} has ended:\n" + (self.folder / f"n{number}.log").read_text()[-2000:])
-        stats = [Path(f"/proc/{it.pid}/stat").read_text().rsplit(")")[-1].split() for it in self.nodes if it.returncode is None]
-        pages = [Path(f"/proc/{it.pid}/statm").read_text().split() for it in self.nodes if it.returncode is None]
-        gib = sum(int(it[1]) - int(it[2]) for it in pages) * resource.getpagesize() / 2**30
-        if gib > self.options.memory_gib:
-            sys.exit(f"the nodes take {gib:.1f} GiB; raise --memory-gib if this machine has more")
-        killed = resource.getrusage(resource.RUSAGE_CHILDREN)
-        seconds = sum(int(it[11]) + int(it[12]) for it in stats) / os.sysconf("SC_CLK_TCK") + killed.ru_utime + killed.ru_stime
-        return {"gib": gib, "node_seconds": seconds, "threads": sum(int(it[17]) for it in stats)}
-
-    def sample(self, pages: dict[str, str]) -> dict[str, float]:
-        """The counts so far. `pages` keeps the last metrics of a member that has gone."""
-        pages.update((host, page) for host in self.members if (page := fetch(host, 2379, "/metrics")))
-        names = {
-            "calls": "grpc_server_started_total",
-            "in": "etcd_network_client_grpc_received_bytes_total",
-            "out": "etcd_network_client_grpc_sent_bytes_total",
-            "etcd_seconds": "process_cpu_seconds_total",
-        }
-        counts = {name: total("\n".join(pages.values()), metric) for name, metric in names.items()}
-        return {"at": time.time(), **counts, **self.usage()}
-
-    def lose_rack(self, pages: dict[str, str]) -> None:
-        options = self.options
-        lost = self.nodes[1 :: options.racks]
-        if options.member:
-            is_leader = options.member == "leader"
-            lost.append(self.members.pop(next(it for it in MEMBERS if total(pages[it], "etcd_server_is_leader") == is_leader)))
-        for process in lost:
-            process.send_signal(signal.SIGKILL if options.kill else signal.SIGSTOP)
-        for process in lost if options.kill else []:
-            process.wait()
+def restart_rack(fleet: Fleet, number: int) -> None:
+    zone, rack = f"--zone=rack{number}", fleet.rack(number)
+    fleet.insist("maintenance", zone, "--for=1h")
+    fleet.insist("safe-to-stop", zone, "--etcd-stays")
+    fleet.end(rack, [], signal.SIGTERM)
+    fleet.start_nodes(rack)
+    fleet.wait_until_ready(rack)
+    fleet.insist("end-maintenance", zone)
 
 
-def quantile_ms(seconds: list[Any], timings: list[str], share: float) -> float:
-    counts = sorted(pair for second in seconds for timing in timings for pair in second["latencies"].get(timing, []))
-    left = share * sum(count for _, count in counts)
-    return next((micros / 1000 for micros, count in counts if (left := left - count) <= 0), 0.0)
+def report_requests(load: Load, events: list[Event]) -> bool:
+    """Whether none failed or took too long."""
+    print(f"\n{REQUESTS}")
+    all_went_well = True
+    for event in events:
+        sent = load.between(event.began, event.ended + (event is events[-1]))
+        get, put, listing = (quantile_ms(sent.latencies[kind], 0.99) for kind in ("get", "put", "list"))
+        longest = max(quantile_ms(it, 1) for it in sent.latencies.values())
+        failures = ", ".join(f"{count} {why}" for why, count in sent.failures.items())
+        print(f"{event.name:26} {sent.requests:8} {sent.failures.total():7} | {get:14.0f} {put:6.0f} {listing:6.0f} | {longest:7.0f} {failures}")
+        all_went_well &= not failures and longest <= LONGEST_MS
+    return all_went_well
 
 
-def row(first: int, seconds: list[Any], earlier: dict[str, float], later: dict[str, float]) -> str:
-    rate = {name: (later[name] - earlier[name]) / (later["at"] - earlier["at"]) for name in later}
-    return (
-        f"{first:6} {sum(it['operations'] for it in seconds):9} {sum(sum(it['errors'].values()) for it in seconds):7}"
-        f" {quantile_ms(seconds, ['get_first_byte'], 0.99):8.0f} {quantile_ms(seconds, ['small_put'], 0.99):8.0f}"
-        f" {quantile_ms(seconds, ['get', 'small_put', 'delete'], 1):8.0f} |"
-        f" {rate['calls']:12.0f} {rate['in'] / 1000:8.1f} {rate['out'] / 1000:9.1f} {rate['etcd_seconds']:6.2f} |"
-        f" {rate['node_seconds']:12.1f} {later['gib']:4.1f} {later['threads']:8.0f}"
-    )
-
-
-def run(options: argparse.Namespace) -> int:
+def run(options: argparse.Namespace) -> bool:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    cluster = Cluster(options)
-    report, duration = cluster.folder / "report.json", options.before + options.after
-    bench = [options.cairn, "bench", f"--cluster={cluster.folder}/cluster", f"--objects={options.objects}", "--size=4KiB", "--threads=4"]
-    bench += [f"--rate={options.rate}", "--nodes", ",".join(f"n{it}" for it in range(options.nodes) if it % options.racks != 1)]
-    bench += [f"--resume={cluster.folder}/objects", "--connections=16000"]
-    subprocess.run([*bench, "--duration=1s"], stdout=subprocess.DEVNULL, check=True)
-    start = int(time.time()) + 6
-    load = subprocess.Popen([*bench, f"--duration={duration}s", f"--start-at={start}", f"--json={report}"], stdout=subprocess.DEVNULL)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    fleet, everybody = Fleet(options), range(options.nodes)
+    ledger = Ledger(fleet)
+    print(COSTS, flush=True)
+    with ledger.event("first start, until ready"):
+        fleet.start_nodes(everybody)
+        fleet.wait_until_whole()
+        fleet.wait_until_ready(everybody)
+    fleet.wait(options.idle)
+    ledger.restart()
+    with ledger.event("idle"):
+        fleet.wait(options.idle)
+    if not options.rate:
+        return True
 
-    pages: dict[str, str] = {}
-    marks = [*range(0, options.before, options.every), *range(options.before, duration, options.every), duration]
-    samples = []
-    for second in marks:
-        time.sleep(max(0, start + second - time.time()))
-        samples.append(cluster.sample(pages))
-        if second == options.before < duration:
-            cluster.lose_rack(pages)
-    status = load.wait()
-    if not report.exists():
-        return status
-
-    results = json.loads(report.read_text())
-    seconds, summary = results["measurements"]["seconds"], results["summary"]
-    print(f"Second 0 is when the rack goes. Latencies are in ms.\n{COLUMNS}")
-    for at, first in enumerate(marks[:-1]):
-        print(row(first - options.before, seconds[first : marks[at + 1]], samples[at], samples[at + 1]))
-    stored = int(subprocess.run(["du", "-sm", cluster.folder], capture_output=True, check=False).stdout.split()[0])
-    print(f"{summary['wrong_answers']} wrong answers; errors: {summary['errors'] or 'none'}; {stored} MiB of files")
-    return int(bool(status or summary["errors"]))
+    load = Load(fleet, [it for it in everybody if not 1 <= it % options.racks <= max(1, options.restart_racks)])
+    load.start()
+    ledger.restart()
+    ledger.events.clear()
+    with ledger.event("steady load"):
+        fleet.wait(options.before)
+    if options.after:
+        lose_a_rack(fleet, ledger)
+    if options.restart_racks:
+        with ledger.event(f"{options.restart_racks} racks restart in turn"):
+            for number in range(1, options.restart_racks + 1):
+                restart_rack(fleet, number)
+            fleet.wait_until_whole()
+    load.stop()
+    return report_requests(load, ledger.events)
 
 
 def main() -> int:
     options = arguments()
     if options.inside:
-        return run(options)
+        return int(not run(options))
     with tempfile.TemporaryDirectory(prefix="cairn-rack-", dir=options.dir) as folder:
         namespaces = ["unshare", "--net", "--pid", "--fork", "--mount-proc", "--kill-child"]
-        return subprocess.run([*namespaces, sys.executable, *sys.argv, "--inside", folder], check=False).returncode
+        status = subprocess.run([*namespaces, sys.executable, "-B", *sys.argv, "--inside", folder], check=False).returncode
+        if options.logs:
+            os.makedirs(options.logs, exist_ok=True)
+            for log in Path(folder).glob("*.log"):
+                shutil.copy(log, options.logs)
+        return status
 
 
 if __name__ == "__main__":
