@@ -24,3 +24,6 @@ A write whose first epoch has been sealed keeps its birth and is refused as befo
 The model now demands that no acknowledged write bears the sign. Without `Rule::ResentWritesAreBornAnew` it finds the bug with one put, one conditional put and no fault.
 
 **Cost.** Only puts that are under way when their partition changes epoch pay. A member that took the first commit writes a record again, and a body of up to 1 MiB. One that misses the second copies the object in its next round. This was not timed.
+
+**A bug of the fix.** A change of tags that cannot link its object succeeds if a put has replaced that. It took the object's new birth for such a put, and so acknowledged tags that it had not written.
+A thousand seeds missed that, and a longer hunt found it eight times, as with `cluster` seed 358666688602129 of commit 2881271f. It now asks for another write. `a_new_birth_of_the_object_does_not_pass_for_its_replacement`

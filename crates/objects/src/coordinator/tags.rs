@@ -65,7 +65,8 @@ impl Coordinator {
     }
 
     /// Whether a plain write of `epoch` or later has replaced `version`. One of an earlier epoch may
-    /// have failed long ago, and have come back with a disk. A damaged one may yet be made void.
+    /// have failed long ago, and have come back with a disk. A damaged one may yet be made void. A put
+    /// that was sent again replaces only its own earlier birth.
     async fn is_replaced_since(
         self: &Arc<Self>,
         key: &Key,
@@ -74,6 +75,7 @@ impl Coordinator {
     ) -> bool {
         let now = self.read_quorum(key, Goal::Stat).await.ok().and_then(|finding| finding.holding);
         now.filter(|now| !now.is_damaged() && now.version.step == 0)
+            .filter(|now| !now.version.is_same_write(version))
             .is_some_and(|now| now.version > version && now.version.epoch >= epoch.0)
     }
 

@@ -134,3 +134,25 @@ fn a_member_that_missed_the_voiding_of_a_failed_put_mends_the_object() {
         expect_for_good(&stage, Some(value)).await
     });
 }
+
+/// The put is sent again, and is born anew, after the change of tags has read it.
+#[test]
+fn a_new_birth_of_the_object_does_not_pass_for_its_replacement() {
+    holds(async |stage| {
+        let _no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        let late = stage.hold(WRITER, [B, C], "Commit");
+        let put = stage.client(WRITER).put(KEY, 200);
+        stage.until_caught(&late, 2).await?;
+        sleep(ms(20)).await;
+        let claim = stage.hold(READER, [A, B, C], "Commit");
+        let tags = stage.client(READER).set_tags(KEY);
+        stage.until_caught(&claim, 3).await?;
+        stage.fence().await;
+        late.release();
+        put.await.expect("all are well");
+        claim.release();
+        tags.await.ok();
+        assert_eq!(stage.client(READER).get_tags(KEY).await, Ok(()));
+        Ok(())
+    });
+}
