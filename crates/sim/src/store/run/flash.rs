@@ -20,6 +20,8 @@ pub struct Flash {
     is_wanted: bool,
     doom: Option<Mishap>,
     memory: Option<Memory>,
+    /// So many promises will be covered once this opening has completed so many checkpoints.
+    pub next_cover: Option<(usize, u64)>,
     /// Whether the next opening must say that the disk has gone back, or `None` if it may.
     must_report: Option<bool>,
     /// The flash has gone back unseen. The log may then have a gap where it had left the flash.
@@ -36,8 +38,6 @@ struct Memory {
 /// A mishap that has just struck.
 #[derive(Clone, Copy)]
 pub struct Struck {
-    /// What the disk had left. An opening that is cut short may add batches of its own.
-    flush_count: u64,
     /// The flash has gone back to after the last checkpoint, which looks like a crash at that time.
     may_pass_unseen: bool,
 }
@@ -100,6 +100,19 @@ impl Conformance {
             }
         }
         Ok(())
+    }
+
+    /// A checkpoint that begins after a promise takes that to the platter.
+    pub(super) fn note_checkpoints(&mut self) {
+        if self.flash.bytes == 0 {
+            return;
+        }
+        let (stats, mut oracle) = (self.stats(), self.oracle.borrow_mut());
+        if let Some((promises, _)) = self.flash.next_cover.take_if(|it| it.1 <= stats.checkpoints) {
+            oracle.cover(promises);
+        }
+        let next = stats.checkpoints + u64::from(stats.checkpointing) + 1;
+        self.flash.next_cover.get_or_insert((oracle.promise_count(), next));
     }
 
     fn idle(&mut self) -> Checked {
@@ -167,7 +180,7 @@ impl Conformance {
             }
         }
         self.setup.config.may_lose_flash = true;
-        Ok(Some(Struck { flush_count: found.flush_count, may_pass_unseen }))
+        Ok(Some(Struck { may_pass_unseen }))
     }
 
     fn other_disks_image(&self) -> Image {
@@ -183,12 +196,12 @@ impl Conformance {
         rig.disk().snapshot()
     }
 
-    /// The flush count that a disk which has `opened` may have gone back to, if it may have.
+    /// Whether a disk that has `opened` may lack the promises that no checkpoint has covered.
     pub(super) fn judge_going_back(
         &mut self,
         opened: &Opened,
         struck: Option<Struck>,
-    ) -> Result<Option<u64>, Violation> {
+    ) -> Result<bool, Violation> {
         self.rig.disk().set_flash_bytes(self.flash.bytes);
         let mut oracle = self.oracle.borrow_mut();
         let has_rotted = matches!(self.setup.hazard, Hazard::Rotting(_))
@@ -208,18 +221,17 @@ impl Conformance {
             }
             _ => {}
         }
-        let flush_count = match struck {
-            Some(struck) if opened.gone_back => struck.flush_count,
-            Some(Struck { flush_count, may_pass_unseen: true }) => {
+        match struck {
+            Some(_) if opened.gone_back => {}
+            Some(Struck { may_pass_unseen: true }) => {
                 self.flash.may_have_gap = true;
                 oracle.counters.hit("flash areas rolled back unseen");
-                flush_count
             }
-            None if opened.gone_back && has_rotted => 0,
-            _ => return Ok(None),
-        };
+            None if opened.gone_back && has_rotted => {}
+            _ => return Ok(false),
+        }
         oracle.allow(Allowance::LostFlash, true);
         oracle.expose_objects_on_flash();
-        Ok(Some(flush_count))
+        Ok(true)
     }
 }
