@@ -71,6 +71,8 @@ pub struct Stats {
     pub reclaimed_extents: u64,
     /// Those of them that were split.
     pub reclaimed_splits: u64,
+    /// Objects that garbage collection has moved to pieces of their own.
+    pub moved_pieces: u64,
     /// Pieces of bodies that have become holes.
     pub piece_resets: u64,
     /// Large bodies that went to the log, as there was no hole and no extent to split.

@@ -268,6 +268,34 @@ fn a_full_flash_shows_in_the_gauge_and_the_log_comes_back_as_soon_as_there_is_ro
     disk.expect_many(0..count + 1);
 }
 
+#[test]
+fn objects_of_medium_size_leave_flash_for_pieces_and_are_never_moved_again() {
+    let bodies = Bodies {
+        placement: Placement::Apart,
+        above_bytes: 6_000,
+        small_extent_bytes: 512,
+        ..Bodies::default()
+    };
+    let moved_bytes = [0, 7].map(|extents| {
+        let config = Config { bodies, ..Config::default() };
+        let mut disk = Fixture::with(Geometry::tiny(96), config, 0).and_flash(extents);
+        // Each is overwritten in an order of its own, so that no extent of the log dies whole.
+        for (counter, step) in (1..).zip([1, 7, 13, 31]) {
+            for name in (0..500).map(|n| n * step % 500) {
+                disk.put(name, counter, &body(name, 3_000)).unwrap();
+                disk.settle();
+            }
+        }
+        let stats = disk.store.stats();
+        disk.restart(Crash::Power).unwrap();
+        disk.expect_many(0..500);
+        disk.audit();
+        assert_eq!(stats.moved_pieces > 1_500, extents > 0);
+        stats.moved_bytes
+    });
+    assert!(moved_bytes[1] * 4 < moved_bytes[0], "{moved_bytes:?}");
+}
+
 /// Recovery otherwise gives up after 32 MiB without a batch.
 #[test]
 fn recovery_follows_a_log_that_has_left_large_extents_early() {

@@ -104,7 +104,7 @@ async fn offer(
     ))
 }
 
-fn percentiles(mut times: Vec<Duration>) -> String {
+pub fn percentiles(mut times: Vec<Duration>) -> String {
     times.sort_unstable();
     let at = |percent| times.get(times.len() * percent / 100).map_or(0, Duration::as_millis);
     format!("p50 {:3} p99 {:4} ms", at(50), at(99))

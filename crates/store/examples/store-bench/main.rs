@@ -5,6 +5,7 @@
 
 mod amplification;
 mod costs;
+mod flash_log;
 mod hard_disk;
 mod index;
 mod simulated;
@@ -19,7 +20,7 @@ use clap::{Parser, Subcommand};
 
 use crate::subject::Subject;
 
-/// Measures the store of one disk. With no subcommand it runs all but `huge-index`.
+/// Measures the store of one disk. With no subcommand it runs all but `huge-index` and `flash-log`.
 #[derive(Parser)]
 struct Arguments {
     /// Where to keep the disk files, which are removed afterwards.
@@ -39,6 +40,8 @@ enum Section {
     Amplification(Subject),
     /// Latency on a hard disk: of commits, and under each garbage collection policy.
     HardDisk(Subject),
+    /// A full hard disk at given rates, with the log on flash.
+    FlashLog(flash_log::Arguments),
     /// Memory and restart with 5 million objects. Needs 4 GB of disk.
     Index,
     /// 45 million objects with a cache a tenth of the index's size. Needs 25 GB of disk, and
@@ -69,6 +72,7 @@ fn main() -> Result<()> {
             Throughput => throughput::run(&path),
             Amplification(subject) => amplification::run(subject),
             HardDisk(subject) => hard_disk::run(subject),
+            FlashLog(arguments) => flash_log::run(&arguments),
             Index => index::resident(&path),
             HugeIndex { objects } => index::huge(&path, objects),
             Restart { path, hdd } => index::restart(&path, hdd),

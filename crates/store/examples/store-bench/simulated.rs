@@ -20,7 +20,7 @@ struct State {
     disk: SimDisk,
     /// Without one it is flash.
     hdd: Option<Hdd<(IoId, Sink)>>,
-    /// In order, each with when it completes.
+    /// The requests to that, or to a flash area. In order, each with when it completes.
     flash: VecDeque<(Duration, IoId, Sink)>,
     now: Duration,
     yields: VecDeque<(IoId, Sink)>,
@@ -31,24 +31,25 @@ struct State {
 impl State {
     /// The next request to complete, unless that would be after `limit`. Time moves on to it.
     fn next_completion(&mut self, limit: Duration) -> Option<(IoId, Sink)> {
-        let Some(hdd) = &mut self.hdd else {
-            let (at, id, sink) = self.flash.pop_front_if(|next| next.0 <= limit)?;
-            self.now = at;
-            return Some((id, sink));
-        };
-        loop {
-            self.now = hdd.next_event().filter(|&at| at <= limit)?;
-            if let Some(complete) = hdd.poll(self.now) {
-                return Some(complete);
+        if let Some(hdd) = &mut self.hdd {
+            let limit = self.flash.front().map_or(limit, |next| next.0.min(limit));
+            while let Some(at) = hdd.next_event().filter(|&at| at <= limit) {
+                self.now = at;
+                if let Some(complete) = hdd.poll(at) {
+                    return Some(complete);
+                }
             }
         }
+        let (at, id, sink) = self.flash.pop_front_if(|next| next.0 <= limit)?;
+        self.now = at;
+        Some((id, sink))
     }
 
     fn submit(&mut self, io: Io, sink: Sink) {
         self.disk.submit(io.clone());
         if matches!(io.command, Command::Yield(_)) {
             self.yields.push_back((io.id, sink));
-        } else if let Some(hdd) = &mut self.hdd {
+        } else if let Some(hdd) = self.hdd.as_mut().filter(|_| !io.command.is_for_flash()) {
             hdd.push(self.now, io.clone(), (io.id, sink));
         } else {
             let bytes = io.command.span().map_or(0, |span| span.end - span.start);
@@ -70,6 +71,10 @@ impl SimulatedDisk {
             sleepers: BTreeMap::new(),
             woken: false,
         })))
+    }
+
+    pub fn add_flash(&self, bytes: u64) {
+        self.0.lock().disk.set_flash_bytes(bytes);
     }
 
     pub fn usage(&self) -> Usage {
@@ -121,6 +126,10 @@ impl Wake for SimulatedDisk {
 impl Device for SimulatedDisk {
     fn size_bytes(&self) -> u64 {
         self.0.lock().disk.size_bytes()
+    }
+
+    fn flash_bytes(&self) -> u64 {
+        self.0.lock().disk.flash_bytes()
     }
 
     fn now(&self) -> Duration {

@@ -182,7 +182,11 @@ impl Store {
         chunks.sort_unstable();
         chunks.dedup();
         chunks.truncate(chunks.iter().take_while(|chunk| chunk.end(&geometry) <= limit).count());
+        if purpose == Purpose::Gc && self.moves_to_pieces() {
+            chunks.truncate(self.count_to_read_together(&chunks));
+        }
 
+        let scanner = self.scanner(purpose);
         scanner.at = chunks.last().map(|last| last.place.plus(1));
         let end = chunks.iter().map(|chunk| chunk.end(&geometry)).max().unwrap_or(first.place);
         scanner.stretch = chunks.into_iter().map(Scanned::unread).collect();

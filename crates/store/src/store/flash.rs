@@ -174,7 +174,7 @@ impl Store {
         let Some(area) = self.flash.named else { return false };
         let (extents, filled) = (&self.medium.extents, self.log.filled().len() as u32);
         filled >= (area.extents - 3) / 2
-            || (filled > 0 && extents.free_flash().next().is_none())
+            || filled >= (extents.free_flash().count() as u32).max(1)
             || self.flash.uncovered_ticks >= TICKS_TO_CHECKPOINT
             || (self.checkpoints.is_awaited()
                 && extents.resetting > 0

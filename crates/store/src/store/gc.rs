@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use cairn_disk::{Activity, Buffer, IoError};
 
 use super::extent_scan::{ExtentScanner, Purpose};
-use super::scanned::Blame;
+use super::scanned::{Blame, Scanned};
 use super::space::Need;
 use super::{Output, Store};
 use crate::chunk::Chunk;
@@ -24,11 +24,20 @@ use crate::extent::Role;
 use crate::log::Record;
 use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
-use crate::tuning::MOVES_IN_FLIGHT;
+use crate::tuning::{MOVES_IN_FLIGHT, PIECES_IN_FLIGHT};
 use crate::{Edge, Event, Key};
 
 /// After so many ticks in a row of waiting for right reads, the store stops.
 const MOST_TICKS_IN_DOUBT: u32 = 600;
+
+/// Where copies go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Target {
+    /// To the GC output extent.
+    Head,
+    /// To a piece of a split extent.
+    Piece,
+}
 
 /// Chunks that were copied together, and whose owners do not know yet.
 struct Move {
@@ -36,8 +45,8 @@ struct Move {
     chunks: Vec<(Chunk, Chunk, bool)>,
     /// How many of them no entry points at any more.
     done: usize,
-    /// Where the next copies go.
-    end: Place,
+    /// Where the next copies go. With `None` these are a piece of their own, which is pinned.
+    end: Option<Place>,
     bytes: u32,
     written: Dependency,
 }
@@ -85,8 +94,13 @@ impl Gc {
         self.moves.iter().map(|moved| moved.chunks[0].0.place.extent).collect()
     }
 
+    /// For each piece that is being moved to, the chunk by which that refers to it.
+    pub fn unrecorded_pieces(&self) -> impl Iterator<Item = &Chunk> {
+        self.moves.iter().filter(|moved| moved.end.is_none()).map(|moved| &moved.chunks[0].1)
+    }
+
     pub fn output_extents(&self) -> impl Iterator<Item = ExtentId> {
-        let places = self.moves.iter().map(|moved| moved.end).chain(self.head);
+        let places = self.moves.iter().filter_map(|moved| moved.end).chain(self.head);
         places.chain(self.logged_head).map(|place| place.extent)
     }
 }
@@ -155,7 +169,7 @@ impl Store {
             true
         } else if !self.gc.scanner.stretch.is_empty() {
             self.gc.ticks_in_doubt = 0;
-            self.copy_live_chunks()
+            self.copy_object_apart() || self.copy_live_chunks()
         } else if self.gc.awaits_tick || self.has_enough_moves() || self.should_gc_pause() {
             false
         } else if self.gc.scanner.at.is_some() {
@@ -172,7 +186,10 @@ impl Store {
         let (moves, scheduler) = (&self.gc.moves, &self.medium.scheduler);
         let unwritten = moves.iter().filter(|moved| !scheduler.is_durable(moved.written));
         let bytes = unwritten.map(|moved| u64::from(moved.bytes));
-        moves.len() >= MOVES_IN_FLIGHT || (self.seeks() && scheduler.is_worth_a_flush(bytes.sum()))
+        let pieces = self.gc.unrecorded_pieces().count();
+        moves.len() - pieces >= MOVES_IN_FLIGHT
+            || pieces >= PIECES_IN_FLIGHT
+            || (self.seeks() && scheduler.is_worth_a_flush(bytes.sum()))
     }
 
     /// Leaves the stretch where it is, until the fault has passed or a repair has replaced the
@@ -213,36 +230,71 @@ impl Store {
             return extent.is_some();
         };
 
-        let padded = geometry.round_up(bytes);
+        self.write_copies(fitting, start, Target::Head);
+        true
+    }
+
+    /// Writes one object of the stretch to a piece of its own, which dies with it. Returns
+    /// whether there was such an object, and room.
+    fn copy_object_apart(&mut self) -> bool {
+        let geometry = self.medium.geometry;
+        if !self.moves_to_pieces() {
+            return false;
+        }
+        let chunks = Vec::from_iter(self.gc.scanner.stretch.iter().map(|it| it.chunk));
+        let Some(object) = self.first_object_for_a_piece(&chunks) else { return false };
+        let (mut sizes, mut bytes) = (Vec::new(), 0);
+        for chunk in &chunks[object.clone()] {
+            if bytes < self.config.bodies.piece_bytes {
+                sizes.push(geometry.round_up(chunk.footprint(&geometry)));
+                bytes += sizes[sizes.len() - 1];
+            }
+        }
+        let Some((start, fitting)) = self.allocate_piece(&sizes) else { return false };
+        let copies = self.gc.scanner.stretch.drain(object.start..object.start + fitting).collect();
+        let written = self.write_copies(copies, start, Target::Piece);
+        let extents = &mut self.medium.extents;
+        extents.pieces.note_written(start, written);
+        extents.refer(start);
+        extents.pin(start.extent);
+        true
+    }
+
+    fn write_copies(&mut self, copies: Vec<Scanned>, start: Place, target: Target) -> Dependency {
+        let geometry = self.medium.geometry;
+        let footprint = |it: &Scanned| it.chunk.footprint(&geometry);
+        let stored_bytes = |it: &Scanned| match target {
+            Target::Head => footprint(it),
+            Target::Piece => geometry.round_up(footprint(it)),
+        };
+        let bytes: u32 = copies.iter().map(footprint).sum();
+        let padded = geometry.round_up(copies.iter().map(stored_bytes).sum());
         let mut buffer = Buffer::for_writing(padded as usize);
-        let mut chunks = Vec::with_capacity(fitting.len());
-        for scanned in fitting {
+        let mut chunks = Vec::with_capacity(copies.len());
+        for scanned in copies {
             let (chunk, intact, offset) = (scanned.chunk, scanned.is_intact(), buffer.len());
             chunks.push((chunk, Chunk { place: start.plus(offset as u32), ..chunk }, intact));
             // Even a damaged chunk moves as it is: its other blocks may be the last copy.
             buffer.extend_from_slice(scanned.copy());
-            buffer.resize(offset + chunk.footprint(&geometry) as usize);
+            buffer.resize(offset + stored_bytes(&scanned) as usize);
         }
         buffer.resize(padded as usize);
-        let written = self.medium.write(
-            start,
-            buffer.freeze(),
-            self.background_priority(),
-            Activity::Gc,
-            Dependency::NONE,
-        );
+        let priority = self.background_priority();
+        let own =
+            self.medium.write(start, buffer.freeze(), priority, Activity::Gc, Dependency::NONE);
         let earlier = self.gc.moves.back().map_or(Dependency::NONE, |moved| moved.written);
-        let written = self.medium.scheduler.and(earlier, written);
+        let written = self.medium.scheduler.and(earlier, own);
         if self.medium.extents.is_flash(chunks[0].0.place.extent) {
             self.flash.moved_bytes += u64::from(bytes);
         } else {
             self.note_gc(chunks.len());
             self.stats.moved_bytes += u64::from(bytes);
         }
-        let end = start.plus(padded);
+        let end = (target == Target::Head).then(|| start.plus(padded));
+        self.stats.moved_pieces += u64::from(end.is_none());
         self.gc.moves.push_back(Move { chunks, done: 0, end, bytes: padded, written });
-        self.gc.head = Some(end);
-        true
+        self.gc.head = end.or(self.gc.head);
+        written
     }
 
     /// The moves in flight can fill several extents, and free none until they are recorded. So
@@ -265,10 +317,10 @@ impl Store {
             return false;
         }
         let Some(mut moved) = self.gc.moves.pop_front() else { return false };
-        if self.gc.logged_head != Some(moved.end) {
-            self.log.append_record(&mut self.medium, &Record::GcHead(moved.end));
-            let before = self.gc.logged_head.replace(moved.end);
-            if let Some(before) = before.filter(|before| before.extent != moved.end.extent) {
+        if let Some(end) = moved.end.filter(|end| self.gc.logged_head != Some(*end)) {
+            self.log.append_record(&mut self.medium, &Record::GcHead(end));
+            let before = self.gc.logged_head.replace(end);
+            if let Some(before) = before.filter(|before| before.extent != end.extent) {
                 self.medium.extents.close(before.extent, Dependency::NONE);
             }
         }
@@ -294,6 +346,11 @@ impl Store {
         }
         for (_, copy, _) in &moved.chunks {
             self.medium.extents.sharing.forget_unless_shared(copy);
+        }
+        if moved.end.is_none() {
+            let start = moved.chunks[0].1.place;
+            self.medium.extents.release(start);
+            self.medium.extents.unpin(start.extent);
         }
         true
     }
