@@ -62,6 +62,7 @@ that passed all its tests could still lose data.
 | [Room on a full disk](room-on-a-full-disk.md) | The room that is kept for compaction is lent to clients. That cut the bytes written for each byte put from 5.0 to 4.6. |
 | [A merge that stopped puts](a-merge-that-stopped-puts.md) | The index's writes may take only half of what is on its way to the disk. |
 | [Threads that share memory](threads-that-share-memory.md) | Two shortcuts around the store's lock were removed, and the rest is explored with `shuttle`. |
+| [The log on flash](the-log-on-flash.md) | The log lies in extents on flash, and the platter alone is always a whole, older disk. Objects from 341 KiB leave flash for small extents, which cuts the bytes moved from 1.7 to 0.3. |
 | [Which of the store's tuning pays](which-of-the-stores-tuning-pays.md) | Of eight mechanisms four were deleted, three were kept for a measured gain, and one was kept without. |
 
 ## S3, the network and the node
