@@ -55,6 +55,18 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, job: cairn }
             exp_annotations: { summary: "Objects are disputed, so gets and listings of them fail. See 'An object is disputed'." }
+  - name: a target that is down raises one ticket, however many nodes have its backlog
+    interval: 1m
+    input_series:
+      - { series: 'cairn_feed_backlog_age_seconds{job="cairn",instance="n1",target="hook"}', values: 0+60x15 }
+      - { series: 'cairn_feed_backlog_age_seconds{job="cairn",instance="n2",target="hook"}', values: 0+60x15 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: CairnEventsLate, exp_alerts: [] }
+      - eval_time: 12m
+        alertname: CairnEventsLate
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: cairn, target: hook }
+            exp_annotations: { summary: "Events have waited for ten minutes. Run `cairn admin targets` and `cairn admin status`." }
   - name: a count of the time that lags raises a ticket
     interval: 1m
     input_series:

@@ -89,6 +89,11 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.disk }} on {{ $labels.instance }} is nearly full. See 'The cluster is full'."
+      - alert: CairnEventsLate
+        expr: max by (job, target) (cairn_feed_backlog_age_seconds) > 600 or max by (job) (cairn_feed_lag_seconds) > 600
+        labels: { severity: ticket }
+        annotations:
+          summary: "Events have waited for ten minutes. Run `cairn admin targets` and `cairn admin status`."
       - alert: CairnRot
         expr: increase(cairn_repairs_total[1d]) > 10
         labels: { severity: ticket }

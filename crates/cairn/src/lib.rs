@@ -18,6 +18,7 @@ mod secrets;
 mod setup;
 mod signals;
 mod system;
+mod targets;
 
 use std::io::Write;
 use std::process::ExitCode;
@@ -25,6 +26,7 @@ use std::process::ExitCode;
 pub use admin::api::{
     Command, DiskState, DiskStatus, Done, KeyStatus, NodeJobs, NodeStatus, Status, Target,
 };
+pub use admin::targets::TargetStatus;
 pub use admin::{READY_PATH, WHOLE_PATH};
 pub use daemon::FlashLog;
 pub use manifest::{Manifest, ManifestNode};

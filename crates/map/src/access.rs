@@ -89,6 +89,8 @@ pub enum Privilege {
     Encryption(BucketId),
     /// Which of a bucket's folders have keys of their own, likewise.
     KeyDepth(BucketId),
+    /// A bucket's rules for events, likewise.
+    Events(BucketId),
 }
 
 impl Privilege {
@@ -105,6 +107,7 @@ impl Privilege {
             | Self::UploadRules(id)
             | Self::Encryption(id)
             | Self::KeyDepth(id)
+            | Self::Events(id)
             | Self::Versioning(id) => Some(id),
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,
         }

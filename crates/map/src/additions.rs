@@ -18,6 +18,8 @@ pub(crate) struct Additions {
     pub purged: OrdSet<BucketId>,
     /// By id.
     pub keys: OrdMap<u64, ClusterKey>,
+    /// For each bucket with feed rules, since when they have named each of their targets.
+    pub feeds: OrdMap<BucketId, std::collections::BTreeMap<String, crate::Epoch>>,
 }
 
 impl Additions {
@@ -28,10 +30,11 @@ impl Additions {
 
 impl Table for Additions {
     fn compare(&self, after: &Self, sum: &mut Sum) {
-        let Self { released, terms, purged, keys } = self;
+        let Self { released, terms, purged, keys, feeds } = self;
         sum.set(released, &after.released);
         sum.map(terms, &after.terms);
         sum.set(purged, &after.purged);
         sum.map(keys, &after.keys);
+        sum.map(feeds, &after.feeds);
     }
 }

@@ -184,11 +184,25 @@ pub enum Rule {
     LocksKeepVersioning,
     /// A plain write that is sent again in a new epoch is born in that one.
     ResentWritesAreBornAnew,
+    /// A partition's owner settles a seal only once the feed has what it owes.
+    FeedHoldsTheFloor,
+    /// That duty belongs to one seat, and not to whichever member is well.
+    FeedFollowsTheSeat,
+    /// What is owed includes all that the round has copied.
+    FeedIsOwedAfterPulls,
+    /// An owner searches its index for the writes that it has not watched.
+    FeedSearchesItsIndex,
+    /// A write counts as above the floor by its birth, and not by its version's epoch.
+    FeedChoosesByBirth,
+    /// Only what a quorum read has returned is reported.
+    FeedReadsAtQuorum,
+    /// A key stays owed until that is as high as the owner's own entry.
+    FeedAwaitsItsOwnEntry,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 87] = [
+    pub const ALL: [Self; 94] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -276,5 +290,12 @@ impl Rule {
         Self::BucketLocksFence,
         Self::LocksKeepVersioning,
         Self::ResentWritesAreBornAnew,
+        Self::FeedHoldsTheFloor,
+        Self::FeedFollowsTheSeat,
+        Self::FeedIsOwedAfterPulls,
+        Self::FeedSearchesItsIndex,
+        Self::FeedChoosesByBirth,
+        Self::FeedReadsAtQuorum,
+        Self::FeedAwaitsItsOwnEntry,
     ];
 }

@@ -244,6 +244,7 @@ impl Map {
                 Topic::BucketPolicy(_) => format!("the policy of {bucket}"),
                 Topic::PublicAccessBlock(_) => format!("the public access block of {bucket}"),
                 Topic::Ownership(_) => format!("the ownership controls of {bucket}"),
+                Topic::Target(name) => format!("the target {name}"),
             };
         }
         let privilege = value.privilege();

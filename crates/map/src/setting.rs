@@ -10,7 +10,9 @@ use std::mem::replace;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, BucketLock, Level, Lifecycle, Privilege, Public, Versioning};
+use crate::{
+    BucketId, BucketLock, FeedRule, FeedRules, Level, Lifecycle, Privilege, Public, Versioning,
+};
 
 /// One setting, with a value.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +35,8 @@ pub enum Setting {
     Encryption(Bytes),
     /// See [`Settings::key_depth`].
     KeyDepth(u8),
+    /// See [`Settings::events`].
+    Events(FeedRules),
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
@@ -53,7 +57,7 @@ impl Setting {
             Self::Tags(_) | Self::Versioning(_) | Self::Lock(_) | Self::Quota(_) => {
                 AfterRestore::Kept
             }
-            Self::Encryption(_) | Self::KeyDepth(_) => AfterRestore::Kept,
+            Self::Encryption(_) | Self::KeyDepth(_) | Self::Events(_) => AfterRestore::Kept,
         }
     }
 
@@ -69,6 +73,7 @@ impl Setting {
             Self::Quota(_) => Privilege::Quota(bucket),
             Self::Encryption(_) => Privilege::Encryption(bucket),
             Self::KeyDepth(_) => Privilege::KeyDepth(bucket),
+            Self::Events(_) => Privilege::Events(bucket),
         }
     }
 
@@ -84,6 +89,7 @@ impl Setting {
             Self::KeyDepth(_) => 0,
             Self::Cors(bytes) | Self::Tags(bytes) | Self::Encryption(bytes) => bytes.len(),
             Self::Lifecycle(rules) => rules.size_bytes(),
+            Self::Events(rules) => rules.size_bytes(),
         }
     }
 }
@@ -126,6 +132,9 @@ pub struct Settings {
     /// and may ask to be forgotten. See `journal/encryption.md`.
     #[serde(skip)]
     pub key_depth: u8,
+    /// Which of its writes are sent to whom, as events.
+    #[serde(skip)]
+    pub events: FeedRules,
 }
 
 impl Settings {
@@ -141,6 +150,7 @@ impl Settings {
             quota_bytes,
             encryption,
             key_depth,
+            events,
         } = self.clone();
         [
             Setting::PublicRead(public_read),
@@ -152,8 +162,14 @@ impl Settings {
             Setting::Quota(quota_bytes),
             Setting::Encryption(encryption),
             Setting::KeyDepth(key_depth),
+            Setting::Events(events),
         ]
         .into_iter()
+    }
+
+    /// All the rules that name a target.
+    pub fn feed_rules(&self) -> impl Iterator<Item = &FeedRule> {
+        self.events.0.iter()
     }
 
     /// Those that are on, and that the encoding of a bucket has no field for.
@@ -173,6 +189,7 @@ impl Settings {
             Setting::Quota(it) => Setting::Quota(replace(&mut self.quota_bytes, it)),
             Setting::Encryption(it) => Setting::Encryption(replace(&mut self.encryption, it)),
             Setting::KeyDepth(it) => Setting::KeyDepth(replace(&mut self.key_depth, it)),
+            Setting::Events(it) => Setting::Events(replace(&mut self.events, it)),
         }
     }
 

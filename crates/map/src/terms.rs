@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use crate::feed::WITHHELD;
 use crate::topic::CountedTerms;
 use crate::{CatalogEntry, Change, Epoch, Level, Map, NotRestored, Refusal, Terms, Topic};
 
@@ -38,6 +39,10 @@ impl Map {
             return Err(Refusal::NoSuchBucket);
         } else if matches!(topic, Topic::KeyPolicy(id) if self.access_key(id).is_none()) {
             return Err(Refusal::NoSuchAccessKey);
+        } else if let (Topic::Target(name), "") = (topic, &**text)
+            && let Some(bucket) = self.buckets_feeding(name).next()
+        {
+            return Err(Refusal::TargetInUse(bucket.name.clone()));
         }
         let old = self.additions.terms.get(topic).cloned().unwrap_or_default();
         self.check_room(text.len().saturating_sub(old.terms.text.len()) as u64)?;
@@ -80,10 +85,11 @@ impl Map {
         self.additions.terms.iter().map(|(topic, it)| it.catalog_entry(topic))
     }
 
-    /// Has each policy allow nothing.
+    /// Has each policy allow nothing, and forgets the targets' addresses.
     pub(crate) fn withdraw_policies(&mut self) {
         for (topic, mut counted) in self.additions.terms.clone() {
             counted.terms.only_forbids = topic.is_a_policy() && !counted.terms.text.is_empty();
+            counted.terms.text = counted.text_for_drives(&topic);
             self.additions.terms.insert(topic, counted);
         }
     }
@@ -120,7 +126,8 @@ impl Map {
         let Terms { text, only_forbids } = saved.terms.clone();
         let allows = topic.is_a_policy() && !only_forbids && !text.is_empty();
         let recall = is_lacking.then(|| Change::Recall(saved.catalog_entry(topic)));
-        let set = allows.then(|| Change::SetTerms { topic: topic.clone(), text });
+        let is_withheld = text != saved.text_for_drives(topic);
+        let set = (allows || is_withheld).then(|| Change::SetTerms { topic: topic.clone(), text });
         Ok(recall.into_iter().chain(set).collect())
     }
 }
@@ -130,8 +137,13 @@ impl CountedTerms {
         CatalogEntry::Terms {
             topic: topic.clone(),
             count: self.count,
-            text: self.terms.text.clone(),
+            text: self.text_for_drives(topic),
         }
+    }
+
+    fn text_for_drives(&self, topic: &Topic) -> Arc<str> {
+        let is_secret = matches!(topic, Topic::Target(_)) && !self.terms.text.is_empty();
+        if is_secret { WITHHELD.into() } else { self.terms.text.clone() }
     }
 }
 

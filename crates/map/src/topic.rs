@@ -21,6 +21,8 @@ pub enum Topic {
     PublicAccessBlock(BucketId),
     /// Whether a bucket takes ACLs.
     Ownership(BucketId),
+    /// The address of the [target](crate::Target) with this name.
+    Target(String),
 }
 
 impl Topic {
@@ -33,13 +35,13 @@ impl Topic {
     pub fn bucket(&self) -> Option<BucketId> {
         match *self {
             Self::BucketPolicy(id) | Self::PublicAccessBlock(id) | Self::Ownership(id) => Some(id),
-            Self::Host(_) | Self::HostsAreListed | Self::KeyPolicy(_) => None,
+            Self::Host(_) | Self::HostsAreListed | Self::KeyPolicy(_) | Self::Target(_) => None,
         }
     }
 
     /// Whether a change of it may take a right away, and so fences.
     pub fn bears_on_rights(&self) -> bool {
-        !matches!(self, Self::Host(_) | Self::HostsAreListed)
+        !matches!(self, Self::Host(_) | Self::HostsAreListed | Self::Target(_))
     }
 
     pub(crate) fn is_a_policy(&self) -> bool {

@@ -55,6 +55,7 @@ pub use guard::{
 };
 pub use listener::{GRACE, Handler, Listener};
 pub use metadata::plain_metadata;
-pub use operations::is_valid_bucket_name;
+pub use operations::{TARGET_ARN, is_hidden_bucket, is_valid_bucket_name};
 pub use operations::{decode_tags, is_kept_private};
 pub use server::Server;
+pub use text::{ACCOUNT, encode_path, etag};

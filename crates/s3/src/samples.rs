@@ -5,7 +5,7 @@ use cairn_samples::Samples;
 use crate::cors::Rules;
 use crate::encryption::Envelope;
 use crate::metadata::{Annex, ObjectRecord, PartRecord, Record, UploadRecord};
-use crate::operations::DefaultEncryption;
+use crate::operations::{DefaultEncryption, Wording};
 use crate::tags::Tags;
 
 #[test]
@@ -20,6 +20,7 @@ fn metadata_has_its_recorded_bytes() {
         .of::<Rules>()
         .of::<Envelope>()
         .of::<DefaultEncryption>()
+        .of::<Wording>()
         .with(
             "an encrypted record",
             ObjectRecord { upload: Some(7), envelope, ..Default::default() }.encode(),

@@ -108,6 +108,14 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::ExpiryChecksItsRules
         | Rule::LifecycleBarrier
         | Rule::WithdrawnExpiriesAreDropped => return None,
+        // Nor a change feed. The simulator's `feed` tests miss these.
+        Rule::FeedHoldsTheFloor
+        | Rule::FeedFollowsTheSeat
+        | Rule::FeedIsOwedAfterPulls
+        | Rule::FeedSearchesItsIndex
+        | Rule::FeedChoosesByBirth
+        | Rule::FeedReadsAtQuorum
+        | Rule::FeedAwaitsItsOwnEntry => return None,
         // The model has one register for a name. The simulator's `versions` tests miss these.
         Rule::ReserveByName
         | Rule::WriteBackTombstones

@@ -155,6 +155,12 @@ pub trait Observer: Send {
     /// `key` went from `old` to `new`. What was there before observing began comes with no `old`.
     fn changed(&mut self, key: &[u8], old: Option<Appearance>, new: Option<Appearance>);
 
+    /// Comes in place of that for a write that has just been accepted, if it leaves an object's ETag,
+    /// length and date as they were.
+    fn amended(&mut self, key: &[u8], old: Appearance, new: Appearance) {
+        self.changed(key, Some(old), Some(new));
+    }
+
     /// All that it has concluded from those calls, for a checkpoint to keep.
     fn save(&self) -> Option<Vec<u8>>;
 

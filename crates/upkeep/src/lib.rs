@@ -8,6 +8,7 @@ pub mod maintenance;
 pub mod server;
 pub mod upkeep;
 
+pub use cairn_feed as feed;
 pub use cairn_objects::coordinator;
 pub use cairn_objects::*;
 pub use cairn_replica::*;

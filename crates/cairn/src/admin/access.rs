@@ -44,10 +44,8 @@ pub fn imported(
 }
 
 pub fn bucket_id(map: &Map, name: &str) -> Result<BucketId> {
-    let found = map
-        .bucket_named(name)
-        .filter(|_| !cairn_s3::encryption::is_home_of_keys(name))
-        .map(|it| it.id);
+    let found =
+        map.bucket_named(name).filter(|_| !cairn_s3::is_hidden_bucket(name)).map(|it| it.id);
     found
         .with_context(|| format!("no bucket is called {name}; create it first, with any S3 client"))
 }

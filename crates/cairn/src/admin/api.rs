@@ -402,6 +402,9 @@ pub struct Status {
     /// The host names that `add-host` has listed.
     #[serde(default)]
     pub hosts: Vec<String>,
+    /// Where events can be sent.
+    #[serde(default)]
+    pub targets: Vec<super::targets::TargetStatus>,
     /// Their names.
     pub buckets: Vec<String>,
     /// The names of those that anybody may read.

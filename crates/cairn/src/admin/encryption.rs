@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use cairn_cipher::MasterId;
 use cairn_cluster::{Coordinator, ListQuery, ListedVersion, key};
 use cairn_map::{Bucket, Map, Setting};
-use cairn_s3::encryption::{FolderKey, Keys, is_home_of_keys};
+use cairn_s3::encryption::{FolderKey, Keys};
 use futures::future::try_join_all;
 use s3s::S3Error;
 use serde::{Deserialize, Serialize};
@@ -69,9 +69,9 @@ pub(super) fn routes() -> Router<Arc<Daemon>> {
     Router::new().route(PATH, put(take))
 }
 
-/// All but the home of the folders' keys.
+/// All but the cluster's own.
 pub(super) fn clients_buckets(map: &Map) -> impl Iterator<Item = &Arc<Bucket>> {
-    map.buckets().filter(|it| !is_home_of_keys(&it.name))
+    map.buckets().filter(|it| !cairn_s3::is_hidden_bucket(&it.name))
 }
 
 pub(super) fn refused_by_s3(error: S3Error) -> (StatusCode, String) {

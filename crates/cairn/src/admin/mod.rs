@@ -18,6 +18,7 @@ pub mod removed_buckets;
 mod service;
 pub mod settings;
 mod status;
+pub mod targets;
 mod tickets;
 pub mod time;
 mod token;
@@ -85,6 +86,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .merge(time::routes())
         .merge(disputes::routes())
         .merge(encryption::routes())
+        .merge(targets::routes())
         .merge(objects::routes(tickets.clone()))
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .layer(from_fn_with_state(guard.clone(), token::check));

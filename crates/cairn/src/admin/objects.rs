@@ -15,7 +15,7 @@ use axum::{Extension, Json, Router};
 use bytes::Bytes;
 use cairn_cluster::{Address, ByteRange, Coordinator, Error, ListQuery, ListedVersion, Sender};
 use cairn_map::{Bucket, Versioning};
-use cairn_s3::encryption::{Asked, Object, Writer, is_home_of_keys};
+use cairn_s3::encryption::{Asked, Object, Writer};
 use futures::{Stream, StreamExt};
 use md5::{Digest, Md5};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -92,12 +92,12 @@ fn address<'a>(name: &'a str, version: Option<&str>) -> Answer<Address<'a>> {
     Ok(Address { name, version_id: version.map(str::parse).transpose().map_err(refused)? })
 }
 
-/// One that is not the home of the folders' keys.
+/// One that is not the cluster's own.
 pub(super) async fn clients_bucket(
     coordinator: &Arc<Coordinator>,
     name: &str,
 ) -> Answer<Arc<Bucket>> {
-    match is_home_of_keys(name) {
+    match cairn_s3::is_hidden_bucket(name) {
         true => Err(refused(Error::NoSuchBucket)),
         false => coordinator.bucket(name).await.map_err(refused),
     }

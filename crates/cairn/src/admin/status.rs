@@ -25,8 +25,13 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     let asked: Vec<_> =
         map.nodes().map(|node| node_status(daemon, &map, node, releases.get(&node.id))).collect();
     let asked = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect();
-    let (mut nodes, keyless): (Vec<_>, _) = futures::join!(asked, daemon.master_key_warning(&map));
+    let (mut nodes, keyless, targets): (Vec<_>, _, _) = futures::join!(
+        asked,
+        daemon.master_key_warning(&map),
+        super::targets::statuses(daemon, &map)
+    );
     warnings.extend(keyless);
+    warnings.extend(targets.iter().filter_map(|it| it.warning()));
     nodes.sort_by_key(|node| shortest_first(&node.name));
     let leaving = nodes.iter().flat_map(|node| &node.disks).filter(|disk| {
         matches!(disk.state, DiskState::Draining | DiskState::GivenUp | DiskState::Lost)
@@ -69,6 +74,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         doubts: doubts(&map),
         nodes,
         hosts: map.hosts().map(String::from).collect(),
+        targets,
         buckets: clients_buckets(&map).map(|bucket| bucket.name.clone()).collect(),
         grouping_depths: (clients_buckets(&map).filter(|bucket| bucket.grouping_depth > 0))
             .map(|bucket| (bucket.name.clone(), bucket.grouping_depth))

@@ -70,6 +70,8 @@ pub enum AdminCall {
     },
     /// Lets the disks that miss their logs on flash open without. The node must know the fourth level.
     GiveUpFlash,
+    /// Answered with how each target fares at the node. It needs the fourth feature level.
+    Targets,
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -94,7 +96,7 @@ impl AdminCall {
             Self::AdminUrl | Self::CurrentVersion(..) => 3,
             Self::IsFinishing => 1,
             Self::GiveUpFlash => 90,
-            Self::SeenHosts => 3,
+            Self::SeenHosts | Self::Targets => 3,
             Self::Identify | Self::IsStopping | Self::MemorySnapshots => 3,
             Self::MasterKeys { anew: false } => 3,
             Self::MasterKeys { anew: true } => crate::config::KEY_COMMAND_TIMEOUT.as_secs() + 2,
@@ -175,6 +177,7 @@ impl Daemon {
                 self.add_disks(Some(path), Leave { given_up, ..Format::Anything.into() }).await?
             }
             AdminCall::GiveUpFlash => self.give_up_flash().await?,
+            AdminCall::Targets => return Ok(to_value(self.host()?.feed.targets())?),
             AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
             AdminCall::IsFinishing => return Ok(self.is_finishing().into()),
             AdminCall::IsStopping => return Ok(self.stopping.get().is_some().into()),

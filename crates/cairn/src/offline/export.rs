@@ -13,6 +13,7 @@ use cairn_cluster::{Description, VersionId, read_catalog, read_floors, read_time
 use cairn_map::{BucketId, CatalogEntry};
 use cairn_s3::ObjectDescription;
 use cairn_s3::encryption::{FolderKey, is_home_of_keys};
+use cairn_s3::is_hidden_bucket;
 use cairn_store::{Error, Handle, Key, Label, Version};
 use serde::Serialize;
 
@@ -115,6 +116,9 @@ impl Export {
     pub async fn save(&mut self, key: &Parsed<'_>, found: &Found) -> Result<bool> {
         if self.holds_keys(key.bucket) {
             return self.save_folder_key(key, found).await;
+        } else if self.is_hidden(key.bucket) {
+            // A resync makes up for the events that were waiting.
+            return Ok(true);
         }
         let info = found.info();
         let bucket = self.bucket(key.bucket);
@@ -176,6 +180,10 @@ impl Export {
         self.bucket(bucket).name.as_deref().is_some_and(is_home_of_keys)
     }
 
+    fn is_hidden(&mut self, bucket: BucketId) -> bool {
+        self.bucket(bucket).name.as_deref().is_some_and(is_hidden_bucket)
+    }
+
     /// Not as an object, which could be put back over a later wrapping of it.
     async fn save_folder_key(&mut self, key: &Parsed<'_>, found: &Found) -> Result<bool> {
         let mut stored = Vec::new();
@@ -195,7 +203,7 @@ impl Export {
     /// Lists the version at `key` as absent, if that is an object's.
     pub fn note_absent(&mut self, key: &Key, write: Version, why: Absence) -> Result<()> {
         let Some(parsed) =
-            Parsed::of(key).filter(|it| it.kind.is_exported() && !self.holds_keys(it.bucket))
+            Parsed::of(key).filter(|it| it.kind.is_exported() && !self.is_hidden(it.bucket))
         else {
             return Ok(());
         };
@@ -233,7 +241,7 @@ impl Export {
                 self.bucket(id);
             }
         }
-        self.summary.buckets.retain(|_, it| !it.name.as_deref().is_some_and(is_home_of_keys));
+        self.summary.buckets.retain(|_, it| !it.name.as_deref().is_some_and(is_hidden_bucket));
         self.absent.flush()?;
         // The list was opened first, so this also reports a failed write of any other file.
         rustix::fs::syncfs(self.list.into_inner()?)?;

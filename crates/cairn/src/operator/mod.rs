@@ -7,6 +7,7 @@ mod put_back;
 mod safe_to_stop;
 mod settings;
 pub(crate) mod tables;
+mod targets;
 mod time;
 mod verify;
 mod wait;
@@ -93,7 +94,7 @@ enum Action {
     SafeToStop(safe_to_stop::SafeToStopArgs),
     /// Writes the objects that `cairn check-disk --export` has saved into new buckets, and says where they differ from the cluster's
     PutBack(put_back::PutBackArgs),
-    /// Saves what a backup of the disks lacks: access keys with their secrets, rights, and CORS and lifecycle rules
+    /// Saves what a backup of the disks lacks: access keys and targets with their secrets, rights, and CORS and lifecycle rules
     SaveSettings {
         /// A new file, which only you can then read
         file: PathBuf,
@@ -109,6 +110,8 @@ enum Action {
     SettleDisputes(disputes::SettleArgs),
     #[command(flatten)]
     Encryption(encryption::Action),
+    #[command(flatten)]
+    Targets(targets::Action),
     #[command(flatten)]
     Command(Command),
 }
@@ -127,6 +130,7 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
         Action::Disputes(selection) => selection.list(&args, &client, &status),
         Action::SettleDisputes(order) => order.run(&args, &client, &status),
         Action::Encryption(action) => action.run(&args, &client),
+        Action::Targets(action) => action.run(&args, &client, &status),
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),

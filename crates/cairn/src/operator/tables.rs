@@ -75,7 +75,26 @@ pub fn status(status: &Status) -> String {
             ByteSize(bytes)
         )
     });
-    format!("{}{}\n\n{}", headline(status), old.unwrap_or_default(), disks(status))
+    let backlogs = status.targets.iter().filter_map(|it| it.describe_backlog());
+    let unwarned = backlogs.filter(|it| !status.warnings.contains(it));
+    let notes =
+        String::from_iter(old.into_iter().chain(unwarned.map(|it| format!("\nNote: {it}."))));
+    format!("{}{notes}\n\n{}", headline(status), disks(status))
+}
+
+pub fn targets(targets: &[crate::admin::targets::TargetStatus]) -> String {
+    let rows = targets.iter().map(|it| {
+        vec![
+            it.name.clone(),
+            it.arn.clone(),
+            it.address.clone().unwrap_or("lost".into()),
+            it.buckets.join(", "),
+            it.backlog.to_string(),
+            format!("{} s", it.backlog_age_s),
+            it.failure.clone().unwrap_or_default(),
+        ]
+    });
+    table(&["TARGET", "ARN", "ADDRESS", "BUCKETS", "BACKLOG", "OLDEST", "FAILURE"], rows.collect())
 }
 
 pub fn nodes(status: &Status) -> String {

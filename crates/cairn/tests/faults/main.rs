@@ -12,6 +12,7 @@ mod buckets;
 mod conditional;
 mod damage;
 mod disks;
+mod events;
 mod firewall;
 mod flash;
 mod flash_logs;

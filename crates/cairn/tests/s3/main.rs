@@ -5,6 +5,7 @@
 mod date_marks;
 mod defaults;
 mod encryption;
+mod events;
 mod front_doors;
 #[path = "../harness/mod.rs"]
 mod harness;

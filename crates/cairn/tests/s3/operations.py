@@ -131,6 +131,8 @@ OPERATIONS = {
     "GetBucketEncryption": (OWNER, lambda it: it.locked),
     "PutBucketEncryption": (OWNER, lambda it: it.locked | ENCRYPTION),
     "DeleteBucketEncryption": (OWNER, lambda it: it.locked),
+    "GetBucketNotificationConfiguration": (OWNER, lambda it: it.bucket),
+    "PutBucketNotificationConfiguration": (OWNER, lambda it: it.bucket | {"NotificationConfiguration": {}}),
     "GetBucketSetting": (OWNER, lambda it: it.bucket),
     "PutBucketSetting": (OWNER, lambda it: it.bucket | {"BucketLoggingStatus": {}}),
     "DeleteBucketSetting": (OWNER, lambda it: it.bucket),

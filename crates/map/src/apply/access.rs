@@ -71,6 +71,7 @@ impl Map {
 
     pub(super) fn forget_withdrawals(&mut self, bucket: BucketId) {
         self.forget_terms(crate::Topic::of_bucket(bucket));
+        self.additions.feeds.remove(&bucket);
         let about_it = self.withdrawals.keys().filter(|it| it.bucket() == Some(bucket));
         for privilege in about_it.cloned().collect::<Vec<_>>() {
             self.withdrawals.remove(&privilege);
@@ -92,6 +93,7 @@ impl Map {
             | Privilege::Quota(_)
             | Privilege::Encryption(_)
             | Privilege::KeyDepth(_)
+            | Privilege::Events(_)
             | Privilege::Versioning(_) => self
                 .setting_under(privilege)
                 .map_or(Ok(()), |(bucket, setting)| self.configure(bucket, &setting.off())),

@@ -37,6 +37,9 @@ impl Map {
     /// For a change that an owner makes, and that no disk has recalled.
     pub(super) fn configure_as_asked(&mut self, id: BucketId, new: &Setting) -> Applied {
         self.check_room_for(id, new)?;
+        if let Setting::Events(rules) = new {
+            self.require_targets(rules)?;
+        }
         self.configure(id, new)?;
         if let Setting::Lifecycle(rules) = new {
             self.note_upload_rules(id, rules.cover_uploads());
@@ -113,6 +116,9 @@ impl Map {
         let old = self.bucket_mut(id)?.set(new.clone());
         if matches!(new, Setting::Encryption(_) | Setting::KeyDepth(_)) && old != *new {
             self.fenced_at = self.epoch;
+        }
+        if matches!(new, Setting::Events(_)) && old != *new {
+            self.date_feeds(id);
         }
         Ok(old)
     }

@@ -291,6 +291,17 @@ pub static OPERATIONS: &[Operation] = {
             selectors: &["encryption"],
             ..on(Bucket, "DELETE", "DeleteBucketEncryption", OWNER)
         },
+        Operation {
+            selectors: &["notification"],
+            ..on(Bucket, "GET", "GetBucketNotificationConfiguration", OWNER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["notification"],
+            // No target is tried before there is an event for it.
+            headers: &["x-amz-skip-destination-validation"],
+            ..on(Bucket, "PUT", "PutBucketNotificationConfiguration", OWNER)
+        },
         Operation { selectors: &["policy"], ..on(Bucket, "GET", "GetBucketPolicy", OWNER) },
         Operation {
             input: Input::Json,

@@ -158,6 +158,8 @@ fn actions_of(operation: &'static str, has_version: bool) -> Actions {
         ("PutBucketLifecycleConfiguration" | "DeleteBucketLifecycle", _) => {
             "PutLifecycleConfiguration"
         }
+        ("GetBucketNotificationConfiguration", _) => "GetBucketNotification",
+        ("PutBucketNotificationConfiguration", _) => "PutBucketNotification",
         ("GetBucketEncryption", _) => "GetEncryptionConfiguration",
         ("PutBucketEncryption" | "DeleteBucketEncryption", _) => "PutEncryptionConfiguration",
         ("GetPublicAccessBlock", _) => "GetBucketPublicAccessBlock",

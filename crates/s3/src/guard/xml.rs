@@ -42,6 +42,21 @@ const DOCUMENTS: &[&[Container]] = &[
         ("Filter", &["And", "ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
         ("And", &["ObjectSizeGreaterThan", "ObjectSizeLessThan", "Prefix", "Tag"]),
     ],
+    &[
+        (
+            "NotificationConfiguration",
+            &[
+                "CloudFunctionConfiguration",
+                "EventBridgeConfiguration",
+                "QueueConfiguration",
+                "TopicConfiguration",
+            ],
+        ),
+        ("QueueConfiguration", &["Event", "Filter", "Id", "Queue"]),
+        ("Filter", &["S3Key"]),
+        ("S3Key", &["FilterRule"]),
+        ("FilterRule", &["Name", "Value"]),
+    ],
     &[("ObjectLockConfiguration", &["ObjectLockEnabled", "Rule"]), ("Rule", &["DefaultRetention"])],
     &[("OwnershipControls", &["Rule"]), ("Rule", &["ObjectOwnership"])],
     &[(
@@ -157,7 +172,7 @@ fn read_number(reader: &mut Reader<&[u8]>, name: &str) -> S3Result<()> {
 /// `s3s` skips attributes, and so would apply a rule with `<Filter Prefix="a/"/>` to all objects.
 fn hides_a_condition(element: &BytesStart<'_>) -> bool {
     let is_namespace = |it: Attribute<'_>| it.key.as_namespace_binding().is_some();
-    ["And", "Filter", "Prefix", "Rule"].iter().any(|it| is_named(element, it))
+    ["And", "Filter", "Prefix", "Rule", "S3Key"].iter().any(|it| is_named(element, it))
         && !element.attributes().with_checks(false).all(|it| it.is_ok_and(is_namespace))
 }
 

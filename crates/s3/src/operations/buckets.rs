@@ -147,7 +147,7 @@ impl Operations {
         };
         let region = self.region(&request.extensions);
         let mut found = self.coordinator.buckets().await.or_s3_error()?;
-        found.retain(|it| !crate::encryption::is_home_of_keys(&it.name));
+        found.retain(|it| !is_hidden_bucket(&it.name));
         let (map, signer) = (self.coordinator.node().map(), permit(&request.extensions).key());
         let key = key_in(&map, &signer.id)?;
         found.retain(|bucket| {
@@ -186,6 +186,11 @@ impl Operations {
 /// Whether S3 lets a new bucket have this name.
 pub fn is_valid_bucket_name(name: &str) -> bool {
     s3s::path::check_bucket_name(name) && is_free_to_take(name)
+}
+
+/// Whether the bucket of this name is one of the cluster's own, which no client can name.
+pub fn is_hidden_bucket(name: &str) -> bool {
+    crate::encryption::is_home_of_keys(name) || cairn_cluster::feed::is_spool(name)
 }
 
 /// The rules for names that `s3s` does not know.

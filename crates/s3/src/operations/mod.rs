@@ -17,6 +17,7 @@ mod list;
 mod list_versions;
 mod locks;
 mod map_changes;
+mod notifications;
 mod policies;
 mod post;
 mod precondition;
@@ -38,8 +39,11 @@ use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 
 #[cfg(test)]
 pub use self::bucket_encryption::DefaultEncryption;
-pub use self::buckets::is_valid_bucket_name;
+pub use self::buckets::{is_hidden_bucket, is_valid_bucket_name};
 pub use self::map_changes::Pacer;
+pub use self::notifications::TARGET_ARN;
+#[cfg(test)]
+pub use self::notifications::Wording;
 pub use self::policies::is_kept_private;
 pub use self::tagging::decode_tags;
 use crate::Config;
@@ -127,6 +131,10 @@ forward! {
     put_bucket_lifecycle_configuration(PutBucketLifecycleConfigurationInput)
         -> PutBucketLifecycleConfigurationOutput;
     delete_bucket_lifecycle(DeleteBucketLifecycleInput) -> DeleteBucketLifecycleOutput;
+    get_bucket_notification_configuration(GetBucketNotificationConfigurationInput)
+        -> GetBucketNotificationConfigurationOutput;
+    put_bucket_notification_configuration(PutBucketNotificationConfigurationInput)
+        -> PutBucketNotificationConfigurationOutput;
     get_bucket_tagging(GetBucketTaggingInput) -> GetBucketTaggingOutput;
     put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput;
     delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput;

@@ -13,7 +13,7 @@ use cairn_map::{Bucket, Change, ClusterId, Disk, DiskId, Map, NodeId, PartitionI
 use cairn_store::Key;
 
 use super::layout::ms;
-use super::machinery::{Drive, Network, REGISTRY, SimRegistry, address_of, dice, executor};
+use super::machinery::{Drive, Network, REGISTRY, SimRegistry, Sink, address_of, dice, executor};
 use super::oracle::{self, Expiries, History, Order, Stacks, Tags, Timelines};
 use super::{Crash, Layout, Machine};
 use crate::Violation;
@@ -33,6 +33,9 @@ pub struct World {
     pub registry: SimRegistry,
     /// The bucket that clients use.
     pub bucket: Arc<Bucket>,
+    /// What the change feed delivers to.
+    pub sink: Arc<Sink>,
+    pub(super) feed: oracle::Feed,
     /// What clients asked and were told.
     pub history: History,
     pub(super) orders: RefCell<Vec<Order>>,
@@ -75,6 +78,8 @@ impl World {
             network,
             registry,
             bucket,
+            sink: Arc::default(),
+            feed: oracle::Feed::default(),
             history,
             orders,
             absences,
@@ -108,7 +113,8 @@ impl World {
     pub fn add_machine(&self, drives: usize) -> Rc<Machine> {
         let id = NodeId(self.machines.borrow().len() as u32 + 1);
         let (network, registry) = (self.network.clone(), self.registry.clone());
-        let machine = Rc::new(Machine::new(id, self.layout.clone(), network, registry));
+        let machine =
+            Rc::new(Machine::new(id, self.layout.clone(), network, registry, self.sink.clone()));
         (0..drives).for_each(|_| machine.add_drive());
         self.machines.borrow_mut().push(machine.clone());
         machine

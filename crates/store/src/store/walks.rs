@@ -128,7 +128,19 @@ impl Walks {
         let change =
             Change { key, old: old.map(Entry::appearance), new: new.map(Entry::appearance) };
         if let Some(observer) = &mut self.observer {
-            change.tell(&mut **observer);
+            let contents = |it: Option<&Entry>| {
+                let object = it?.object.as_ref()?;
+                Some((object.attributes.etag, object.attributes.modified_ms))
+            };
+            let is_amended = contents(old).is_some_and(|it| Some(it) == contents(new));
+            match change
+                .old
+                .zip(change.new)
+                .filter(|(old, new)| is_amended && old != new && old.size_bytes == new.size_bytes)
+            {
+                Some((old, new)) => observer.amended(key, old, new),
+                None => change.tell(&mut **observer),
+            }
         } else if let Some(summary) = &mut self.summary {
             summary.append(&change);
         }

@@ -24,6 +24,7 @@ use super::reach::Reach;
 use super::recovery::{TwinWatch, UnreadDrives, Voters};
 use super::report::LastReport;
 use super::{Diagnosis, DiskSpec};
+use crate::feed::Feed;
 use crate::follower::{Follower, IdentityLost, ProposeError, check_level};
 use crate::jobs::Blocker;
 use crate::message::ProcessId;
@@ -83,6 +84,7 @@ pub struct Host {
     pub guard: Arc<RestoreGuard>,
     pub server: Arc<Server>,
     pub upkeep: Upkeep,
+    pub feed: Arc<Feed>,
     /// Told each time that the archived flush counts are brought up to date.
     pub(super) report_due: Notify,
     /// Held while a report is sent, so that two do not try to replace the same one.
@@ -168,11 +170,13 @@ impl Host {
         let node = Node::new(env.clone(), config, id, follower.clone());
         crate::recovery::archive::load_time_count(&node, &*archive).await;
         let guard = RestoreGuard::new(node.clone(), upkeep.clone(), archive, vowed, &archived);
+        let server = Server::new(node.clone(), guard.clone());
         let host = Arc::new(Self {
             name: enrolment.name.clone(),
             process: ProcessId(env.runtime.random()),
             twin_watch: Latch::default(),
-            server: Server::new(node.clone(), guard.clone()),
+            feed: Feed::new(server.coordinator.clone(), upkeep.clone()),
+            server,
             node,
             guard,
             upkeep,

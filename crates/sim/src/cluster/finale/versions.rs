@@ -11,7 +11,7 @@ use cairn_store::Key;
 use super::erase;
 use crate::Violation;
 use crate::cluster::oracle::{Line, Request, Sight};
-use crate::cluster::{Client, World, until_nothing};
+use crate::cluster::{Client, World, oracle, until_nothing};
 
 /// So many versions of each name are deleted from the top, with a get after each.
 const MOST_UNCOVERED: usize = 3;
@@ -35,6 +35,7 @@ impl World {
             let values = store.entries.iter().filter(|it| it.1.object.is_some()).map(|it| it.0);
             let is_wanted = |key: &&Key| {
                 (Kind::Version.is_kind_of(key) || Kind::Object.is_kind_of(key))
+                    && !oracle::is_in_spool(self, key)
                     && self.members_for(&map, key).iter().any(|it| it.id == disk.id)
             };
             keys.extend(values.filter(is_wanted).cloned());

@@ -19,6 +19,7 @@ pub const NAMES: &[&str] = &[
     "drive_ms",
     "drives",
     "fault_ms",
+    "feed",
     "flash_log",
     "gap_ms",
     "index_cache",

@@ -11,6 +11,7 @@ pub mod knobs;
 mod network;
 mod registry;
 mod runtime;
+mod sink;
 pub mod tapes;
 pub mod trace;
 
@@ -20,3 +21,4 @@ pub use drive::{Drive, Hang, Timing};
 pub use network::{Hold, Message, Network, REGISTRY, Weather, address_of};
 pub use registry::{DELTA_BYTES, Revision, SimRegistry};
 pub use runtime::{DAWN_MS, SimRuntime};
+pub use sink::{Arrival, Sink, SinkHealth};

@@ -7,6 +7,7 @@ mod copies;
 mod endings;
 mod errors;
 mod expiries;
+mod feed;
 mod flushed;
 mod history;
 mod last_copy;
@@ -30,6 +31,7 @@ pub use errors::{
     is_rightly_doubted, may_be_in_doubt, may_have_been_given_up, may_have_diverged, was_buried,
 };
 pub use expiries::Expiries;
+pub use feed::{Feed, is_in_spool, may_need_a_resync, missed_event};
 pub use flushed::check_acknowledgement;
 pub use history::History;
 pub use last_copy::check_destructions;
@@ -124,5 +126,10 @@ pub async fn watch(world: Rc<World>) {
             versions.check(&world);
         }
     };
-    futures::join!(replicas, marks::watch(&world));
+    let feed = async {
+        if world.layout.has_feed {
+            feed::watch(&world).await;
+        }
+    };
+    futures::join!(replicas, marks::watch(&world), feed);
 }

@@ -22,6 +22,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::recent::Recent;
 use super::unsettled::{Entries, Unsettled};
 use crate::entry::counts;
+use crate::feed::Tap;
 use crate::key::{self, Parsed};
 use crate::message::{Digest, SLICES, Selection, Slices};
 use crate::usage::{self, Usage};
@@ -243,6 +244,7 @@ impl Digests {
     pub(super) async fn table(
         &self,
         store: &Handle,
+        tap: &Arc<Tap>,
         map: &Map,
         damaged: impl FnMut(Key),
     ) -> Result<Arc<Table>, Error> {
@@ -263,7 +265,8 @@ impl Digests {
         if let Some(before) = current.take().filter(|it| it.count() > 0).filter(is_split) {
             before.tally.lock().heir = Some(table.clone());
         }
-        store.observe(Box::new(Watcher(table.clone()))).await?;
+        store.observe(Box::new(Tapped(Watcher(table.clone()), tap.clone()))).await?;
+        tap.begin_watching();
         let found = {
             let mut tally = table.tally.lock();
             let Tally { partitions, unsettled, walked, .. } = &mut *tally;
@@ -450,6 +453,29 @@ impl Observer for Watcher {
 
     fn restore(&mut self, saved: &[u8]) -> bool {
         self.0.restore(saved).is_some()
+    }
+}
+
+/// Shows the change feed each write too.
+struct Tapped(Watcher, Arc<Tap>);
+
+impl Observer for Tapped {
+    fn changed(&mut self, key: &[u8], old: Option<Appearance>, new: Option<Appearance>) {
+        self.0.changed(key, old, new);
+        self.1.note(key, old, new, false);
+    }
+
+    fn amended(&mut self, key: &[u8], old: Appearance, new: Appearance) {
+        self.0.changed(key, Some(old), Some(new));
+        self.1.note(key, Some(old), Some(new), true);
+    }
+
+    fn save(&self) -> Option<Vec<u8>> {
+        self.0.save()
+    }
+
+    fn restore(&mut self, saved: &[u8]) -> bool {
+        self.0.restore(saved)
     }
 }
 

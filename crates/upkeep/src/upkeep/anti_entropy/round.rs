@@ -189,6 +189,7 @@ impl Rounds<'_> {
             .ok()?;
         host.guard.vow(map.landmark(map.epoch())).await.ok()?;
 
+        let before_pulls = host.node.now();
         let Pulled { failures, passed_over, outdated } = self.pull(map, &table, &assignments).await;
         let no_room = failures.values().any(|why| matches!(why, Refusal::Full | Refusal::TooLarge));
         self.disk.lacks_room.lock()[self.lane as usize] = no_room;
@@ -209,7 +210,7 @@ impl Rounds<'_> {
         self.await_the_opening(map, &mut assignments, present).await;
         self.await_a_majority(map, &mut assignments).await;
         // Below the floor, a write that two members have is taken to be on the third too.
-        let unsettled = &self.seals_to_leave(map, &assignments).await | &passed_over;
+        let unsettled = &self.seals_to_leave(map, &assignments, before_pulls).await | &passed_over;
         let proved = |Assignment { partition, sources }| {
             let grade = self.gain(map, partition, &sources)?;
             let seal = map.partition(partition)?.seal;
@@ -295,15 +296,26 @@ impl Rounds<'_> {
         }
     }
 
-    /// The partitions whose seals this round must not settle. Getting a vote back waits for no claim.
-    async fn seals_to_leave(&self, map: &Map, assignments: &[Assignment]) -> BTreeSet<PartitionId> {
-        let awaits = |&id: &PartitionId| {
-            map.partition(id).is_some_and(|it| it.awaits_settling(self.disk.id()))
-                && map.obeys(Rule::CompletionsBeforeFloors)
+    /// The partitions whose seals this round must not settle. Getting a vote back waits for no claim,
+    /// and not for the change feed.
+    async fn seals_to_leave(
+        &self,
+        map: &Map,
+        assignments: &[Assignment],
+        before_pulls: Instant,
+    ) -> BTreeSet<PartitionId> {
+        let (host, disk, may_wait) = (self.host, self.disk, self.lane == Lane::Bulk);
+        let awaits =
+            |&id: &PartitionId| map.partition(id).is_some_and(|it| it.awaits_settling(disk.id()));
+        let due: BTreeSet<_> = assignments.iter().map(|it| it.partition).filter(awaits).collect();
+        let unfinished = match map.obeys(Rule::CompletionsBeforeFloors) {
+            true => host.with_unfinished_completions(disk, map, &due, may_wait).await,
+            false => Some(BTreeSet::new()),
         };
-        let due = assignments.iter().map(|it| it.partition).filter(awaits).collect();
-        let may_wait = self.lane == Lane::Bulk;
-        self.host.with_unfinished_completions(self.disk, map, &due, may_wait).await.unwrap_or(due)
+        let Some(unfinished) = unfinished else { return due };
+        let owed_by =
+            if map.obeys(Rule::FeedIsOwedAfterPulls) { host.node.now() } else { before_pulls };
+        &host.feed.unreported(&disk.tap, &due - &unfinished, owed_by, may_wait).await | &unfinished
     }
 
     /// Copies from every source.

@@ -24,7 +24,7 @@ impl Host {
     /// Whichever member comes first goes on doing so, and the others see that and leave it.
     ///
     /// So it does where the disk needs a floor to count as [heard](Map::has_heard_since), or a new
-    /// epoch to refill its table of unfinished puts.
+    /// epoch to refill its table of unfinished puts, and where the change feed's cursor is to move on.
     pub(in crate::upkeep) async fn keep_sealing(&self, disk: &ServingDisk) {
         let job = self.node.disk_job("seal", disk.id(), "times");
         // Works out the digests before a round waits for them, and finds damage from earlier runs.
@@ -53,6 +53,7 @@ impl Host {
                     && partition.floor_rose_at <= epoch;
                 let is_wanted = table.has_tombstones(id)
                     || awaits_floor(id)
+                    || disk.tap.awaits_floor(id, partition.floor)
                     || disk.replica.unfinished.overflowed_in(map.members(id)?.epoch);
                 (idle && partition.doubt.is_none() && is_wanted).then_some((id, epoch))
             };

@@ -15,7 +15,7 @@ impl Host {
         disk: &ServingDisk,
     ) -> Result<Arc<Table>, cairn_store::Error> {
         let damaged = |key| disk.replica.report_damage(key);
-        disk.digests.table(&disk.replica.store, &self.node.map(), damaged).await
+        disk.digests.table(&disk.replica.store, &disk.tap, &self.node.map(), damaged).await
     }
 
     /// The digests, if they are for as many partitions as the other side believes there are.

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, mpsc};
 use super::flash;
 use super::open::ReadyDisk;
 use super::watchdog::Watchdog;
+use crate::feed::Tap;
 use crate::message::Refusal;
 use crate::policy::{Budget, Intake, RateLimiter};
 use crate::recovery::{FloorNotes, Stamp, known_nodes};
@@ -25,6 +26,7 @@ pub struct ServingDisk {
     pub replica: Arc<Replica>,
     pub opened_at: Epoch,
     pub digests: Digests,
+    pub tap: Arc<Tap>,
     pub page_limiter: RateLimiter,
     pub partial_writes: PartialWrites,
     pub scrub_now: Notify,
@@ -164,6 +166,7 @@ impl Host {
             replica: self.server.attach(id, store.clone()),
             opened_at,
             digests: Digests::default(),
+            tap: self.feed.tap(id),
             page_limiter: RateLimiter::default(),
             partial_writes: PartialWrites::default(),
             scrub_now: Notify::new(),
@@ -268,6 +271,7 @@ impl Host {
             disk.replica.catalog.keep_synced().boxed(),
             self.keep_listing_nodes(disk).boxed(),
             disk.watchdog.watch(&*self.node.env.runtime, &self.upkeep).boxed(),
+            self.feed.keep_reporting(&disk.tap, &disk.replica.store).boxed(),
             markers.boxed(),
             ticks.boxed(),
             self.keep_log_on_flash(device, &disk.replica.store).boxed(),
