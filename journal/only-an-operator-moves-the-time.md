@@ -49,4 +49,21 @@ This was first listed as something that no design can prevent. A model that wrot
 
 That needs a record of acceptances, and of which one a version follows. It was not built. The same early dates also [do harm with no acceptance](bugs/paused-machines-end-a-lock.md).
 
-`cairn dev` accepts whatever the clocks show at each start. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before.
+### A second proof, which nobody else has checked
+
+That record would not close the bug, since the clocks can be put right while the nodes are off. A version gets a day's default retention in each of two runs:
+
+| | First outage | Then | Second outage | The version's true age |
+|---|---|---|---|---|
+| One | A week, and the clocks stand still | The put | A minute, in which the clocks are put right | A minute |
+| Two | A minute | The put | A week | A week |
+
+Every clock of every node shows the same at each step, and no steady clock runs in an outage. In run one the client's clock stood still too, or it took the server's time; a client with the right time is refused, and writes nothing. So the signatures are the same, and so is every byte stored.
+The operator then runs `accept-time`, and is right about the time in both runs.
+
+To be late in both breaks no promise of safety. But run two is a plain power cut, and to end the lateness after one is all that the command is for. A command that did not would leave every lock and expiry from before each outage late by its length, for good.
+So any design that has this command ends the lock early in run one. Only the operator can know which run it was, and the command says so before it asks.
+
+Withholding only the leaps that come while nodes run would spare the first test's run. It would also make everything late for good after each suspension of the machines, and by decades for a cluster that began in 1970.
+
+`cairn dev` accepts whatever the clocks show at each start, as its manual says. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before.

@@ -3,7 +3,7 @@
 Kind: wrong answer. Status: open. Found by: the author of commit e32367a4, by reading, and staged by a second reader.
 
 **How it showed.** A put of a version fails, with one copy on a disk that then leaves. A conditional put finds it absent, and reaches that disk's successor. The registry, every folder and the three first members
-go back to before both moves. After the rebuild, the first disk hands over before the second, and the failed put is current.
+go back to before both moves. After the rebuild, the first disk hands over before the second, and the failed put is current. In a bucket with no versions the same scene fails too, and the members then refuse the conditional put as the lower.
 
 **Cause.** [A hand-over looks for a later claim](../a-failed-put-without-a-quorum.md#in-a-doubt-and-after-a-rebuild) only at the members. When the claim comes, all three have the put, which then looks acknowledged.
 
