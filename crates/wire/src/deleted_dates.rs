@@ -16,6 +16,10 @@ use xxhash_rust::xxh3::xxh3_64;
 pub const MAX_SLOTS: usize = 2048;
 /// A date that is within so many seconds of the clock is *current*.
 const CURRENT_S: u64 = 2;
+/// A date that is more than so many seconds behind the clock is behind any other that is about right.
+const PAST_AFTER_S: u64 = 5;
+/// So many names cost too little to be left out.
+const FEW_NAMES: usize = 16;
 /// The most names of one current second that are kept beside the slots.
 const MAX_CURRENT_NAMES: usize = 16 * 1024;
 
@@ -90,6 +94,22 @@ pub struct DeletedDates {
     pub named: Vec<(Name, u64)>,
     /// No earlier than any that is left out.
     pub others_s: u64,
+}
+
+impl DeletedDates {
+    /// Leaves the dates that have passed to the bound, if they are many. A disk that is rebuilt would
+    /// otherwise be sent, and write, the whole table of each of its sources.
+    ///
+    /// A bound that has passed marks nothing. If the clock is ahead, the bound still covers those dates,
+    /// and only marks objects that their names would have spared.
+    pub fn without_the_past(mut self, now_s: u64) -> Self {
+        let is_past = |date_s: u64| now_s.saturating_sub(date_s) > PAST_AFTER_S;
+        if self.named.iter().filter(|it| is_past(it.1)).count() > FEW_NAMES {
+            let past = self.named.extract_if(.., |it| is_past(it.1));
+            self.others_s = past.map(|it| it.1).fold(self.others_s, u64::max);
+        }
+        self
+    }
 }
 
 /// A fixed number of slots, each with a name and its date, or 0 if it is empty.
@@ -227,6 +247,17 @@ fn is_current(date_s: u64, now_s: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_heir_is_told_only_recent_names_and_a_bound_that_covers_the_rest_and_has_passed() {
+        let named = (1..=1010).map(|date_s| (Name { object: date_s, bucket: 1 }, date_s));
+        let all = DeletedDates { named: named.collect(), others_s: 0 };
+        let (told, mut heir) = (all.clone().without_the_past(1000), DateTable::new(MAX_SLOTS));
+        assert_eq!((heir.merge(&told, 1000).len(), heir.bound_s(None)), (16, 994));
+        for (name, date_s) in all.named {
+            assert!(heir.date_s(name.object, Some(1)).max(heir.bound_s(Some(1))) >= date_s);
+        }
+    }
 
     const SLOTS: usize = 16;
     const WILD_S: u64 = 1_000_000;

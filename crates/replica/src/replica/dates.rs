@@ -112,8 +112,10 @@ impl Replica {
         Ok(self.store.flush().await?)
     }
 
+    /// What a disk that copies from this one must know.
     pub async fn deleted_dates(&self) -> Result<DeletedDates, Refusal> {
-        Ok(self.date_notes().await?.table.read().export(None))
+        let dates = self.date_notes().await?.table.read().export(None);
+        Ok(dates.without_the_past(self.now_s()))
     }
 
     /// Those of a bucket that is empty. If the disk still has objects, it has missed their deletes.

@@ -344,6 +344,18 @@ impl Host {
         DEBOUNCE_PER_NODE * self.node.peek_map().node_count() as u32
     }
 
+    /// Done when the map is as `wanted`, which is costly to tell. So it lets each burst of changes pass.
+    pub(super) async fn until_seen(&self, wanted: impl Fn(&Map) -> bool) {
+        let mut map = self.node.map();
+        while !wanted(&map) {
+            let epoch = map.epoch();
+            drop(map);
+            self.follower().after(epoch).await;
+            self.sleep(self.debounce() * 4).await;
+            map = self.node.map();
+        }
+    }
+
     /// A random share of `period`.
     pub(super) fn some_of(&self, period: Duration) -> Duration {
         period / 1024 * (self.node.env.runtime.random() % 1024) as u32

@@ -21,7 +21,7 @@ impl Host {
         }
         drop(map);
         loop {
-            let work = self.follower().until(|map| !due(map, disk, &BTreeSet::new()).is_empty());
+            let work = self.until_seen(|map| !due(map, disk, &BTreeSet::new()).is_empty());
             self.node.env.runtime.within(self.upkeep.seal_every, work).await;
             self.sleep(backoff.next_delay()).await;
             let map = self.node.map();
