@@ -13,10 +13,12 @@ mod first;
 mod fleet;
 mod layout;
 mod mix;
+mod pace;
 mod plan;
 mod room;
 mod triples;
 
 pub use first::{PARTITIONS_PER_DISK, first, split};
+pub use pace::keep_first_wave;
 pub use plan::{Obstacles, Plan, Reason, Step, plan};
 pub use room::{RELIEF_FILL_PERCENT, check_removal, room_bytes};

@@ -92,7 +92,7 @@ pub struct Plan {
 
 /// Plans the moves for `map`, when one copy of its objects takes `stored_bytes`.
 ///
-/// Rebuilds all start at once. Other moves start only onto a disk that is joining fewer than
+/// Rebuilds can all start at once, or [in waves](super::keep_first_wave). Other moves start only onto a disk that is joining fewer than
 /// `joins_per_disk` partitions, so plan again as they end.
 pub fn plan(map: &Map, stored_bytes: u64, joins_per_disk: usize, obstacles: &Obstacles) -> Plan {
     let new_planner = || Planner::new(map, stored_bytes, joins_per_disk, obstacles);

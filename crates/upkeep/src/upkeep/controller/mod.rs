@@ -276,10 +276,15 @@ impl<'a> Controller<'a> {
         self.hold_until = planned_at + (planned_at - now) * REST_AFTER_PLANNING;
         *self.host.shortfall.lock() = plan.shortfall.map(|shortfall| explain(map, &shortfall));
         // Beside a member on probation, every quorum would need a disk that may not yet take keys.
-        let (early, due): (Vec<_>, _) = plan.steps.into_iter().partition(
+        let (early, mut due): (Vec<_>, _) = plan.steps.into_iter().partition(
             |it| matches!(it.change, Change::StartMove { partition, .. } if map.has_probation(partition)),
         );
         self.planned.take_if(|_| !early.is_empty());
+        if placement::keep_first_wave(map, &mut due) {
+            tracing::debug!(path = "wave-of-moves");
+            self.hold_until = self.hold_until.max(planned_at + upkeep.report_every);
+            self.planned = None;
+        }
         for step in &due {
             self.early_reliefs.note(step);
             if let Some(partition) = step.moves_for(Reason::Full) {
