@@ -12,6 +12,7 @@
 mod first;
 mod fleet;
 mod layout;
+mod leftovers;
 mod mix;
 mod pace;
 mod plan;

@@ -1,6 +1,7 @@
 //! A disk gives its keys to the members before it forgets them or is erased.
 
 pub mod erasing;
+mod few_passes;
 pub mod handing_over;
 pub mod last_copies;
 pub mod loss_records;

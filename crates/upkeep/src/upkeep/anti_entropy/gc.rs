@@ -9,6 +9,7 @@ use cairn_store::{Key, Stat};
 use futures::future::{select, try_join_all};
 
 use super::HandOver;
+use super::listing::PAGE_ENTRIES;
 use crate::entry::counts;
 use crate::floors::Floors;
 use crate::jobs::Blocker;
@@ -18,22 +19,36 @@ use crate::upkeep::disk::ServingDisk;
 
 /// A search for tombstones goes so many times further back each time that it has not found them all.
 const GROWTH: u64 = 4;
+/// The map is read again once for up to so many keys that are handed over.
+const KEYS_PER_RECHECK: usize = 8 * PAGE_ENTRIES;
+/// Leftovers wait for more to join them for at most so many times `seal_every`.
+const SEALS_OF_PATIENCE: u32 = 36;
+/// The moves are over when none has begun for so many times `report_every`.
+const REPORTS_BETWEEN_WAVES: u32 = 3;
 
 impl Host {
     pub(in crate::upkeep) async fn keep_collecting_garbage(&self, disk: &ServingDisk) {
-        let has_leftovers =
-            |map: &Map| map.disk(disk.id()).is_some_and(|it| !it.leftover.is_empty());
         let job = self.node.disk_job("garbage-collection", disk.id(), "passes");
-        let mut backoff = self.upkeep.backoff();
+        let (mut backoff, mut last_full_pass) = (self.upkeep.backoff(), self.node.now());
         loop {
+            let is_patient =
+                (self.node.now() - last_full_pass) / SEALS_OF_PATIENCE < self.upkeep.seal_every;
+            let may_wait = |map: &Map| is_patient && disk.may_keep_leftovers(map);
             // Leftovers take room and bar the disk from their partitions, but tombstones can wait.
-            let leftovers = self.follower().until(has_leftovers);
+            let leftovers = self.until_hand_over_is_due(disk, may_wait);
             let (leftovers, strays) = (pin!(leftovers), pin!(disk.collect_now.notified()));
             let due = select(leftovers, strays);
-            self.node.env.runtime.within(self.upkeep.seal_every / 2, due).await;
+            let has_timed_out =
+                self.node.env.runtime.within(self.upkeep.seal_every / 2, due).await.is_none();
             self.sleep(backoff.next_delay()).await;
+            let keeps_leftovers =
+                has_timed_out && may_wait(&self.node.map()) && is_moving(&self.node.map());
+            if !keeps_leftovers {
+                last_full_pass = self.node.now();
+            }
             let pass = async {
-                match self.forget(disk).await {
+                match self.forget(disk, keeps_leftovers).await {
+                    Some(_) if keeps_leftovers => Ok(()),
                     Some(true) => Ok(()),
                     Some(false) => {
                         Err("it could not hand over all keys of the partitions that it has left")
@@ -43,6 +58,20 @@ impl Host {
             };
             if job.attempt(Blocker::Index, pass).await.is_ok() {
                 backoff = self.upkeep.backoff();
+            }
+        }
+    }
+
+    /// Done when the disk has leftovers, and either they may not wait or the moves are over.
+    async fn until_hand_over_is_due(&self, disk: &ServingDisk, may_wait: impl Fn(&Map) -> bool) {
+        let has_leftovers =
+            |map: &Map| map.disk(disk.id()).is_some_and(|it| !it.leftover.is_empty());
+        let is_due = |map: &Map| has_leftovers(map) && !(is_moving(map) && may_wait(map));
+        while may_wait(&*self.follower().until(&is_due).await) {
+            let goes_on = self.follower().until(|map| is_moving(map) || !may_wait(map));
+            let lull = self.upkeep.report_every * REPORTS_BETWEEN_WAVES;
+            if self.node.env.runtime.within(lull, goes_on).await.is_none() {
+                return;
             }
         }
     }
@@ -72,7 +101,7 @@ impl Host {
     ///
     /// Only leftovers need the whole index. Tombstones expire soon after they are written, so it looks
     /// for those in the newest runs, and goes further back only while the digests show that some are left.
-    async fn forget(&self, disk: &ServingDisk) -> Option<bool> {
+    async fn forget(&self, disk: &ServingDisk, keeps_leftovers: bool) -> Option<bool> {
         let map = self.node.map();
         let (entry, store) = (map.disk(disk.id())?, &disk.replica.store);
         disk.replica.drain().await.ok()?;
@@ -97,7 +126,7 @@ impl Host {
         let kept = self.pass_on_floors(disk.id(), store, &map, &floors).await.ok()?;
         let (possible, impossible): (BTreeSet<_>, BTreeSet<_>) = (table.occupied().into_iter())
             .filter(|&id| is_surplus(entry, id))
-            .partition(|&id| hand_over.is_possible(id) && !kept.contains(&id));
+            .partition(|&id| !keeps_leftovers && hand_over.is_possible(id) && !kept.contains(&id));
         hand_over.unfinished = &impossible | &kept;
         if table.has_unknown_keys() && !entry.leftover.is_empty() {
             tracing::error!(path = "unknown-kind", "{}: {}", disk.id(), key::UNKNOWN_KIND);
@@ -122,15 +151,26 @@ impl Host {
             disk.replica.catalog.sync().await.ok()?;
             self.guard.secure(map.shape()).await.ok()?;
             self.guard.archive_through(map.epoch()).await.ok()?;
-            let page = self.browse(disk, newest, start, |_| true).await.ok()?;
-            let is_leftover =
-                |key: &Key| table.partition_of(key).is_some_and(|id| possible.contains(&id));
-            let (leftovers, mut needless): (Vec<_>, Vec<_>) =
-                page.entries.into_iter().partition(|(key, _)| is_leftover(key));
-            needless.retain(|(key, stat)| {
-                let horizon = table.partition_of(key).and_then(|id| horizons.get(&id));
-                horizon.is_some_and(|&horizon| !counts(stat, horizon))
-            });
+            // Few of a page's keys are leftovers, and it takes calls and a read of the map to drop any.
+            let (mut leftovers, mut needless, mut next) = (Vec::new(), Vec::new(), Some(start));
+            while let Some(start) = next.take() {
+                let page = self.browse(disk, newest, start, |_| true).await.ok()?;
+                for (key, stat) in page.entries {
+                    let Some(id) = table.partition_of(&key) else { continue };
+                    if possible.contains(&id) {
+                        leftovers.push((key, stat));
+                    } else if horizons.get(&id).is_some_and(|&horizon| !counts(&stat, horizon)) {
+                        needless.push((key, stat));
+                    }
+                }
+                next = page.next;
+                if leftovers.is_empty()
+                    || leftovers.len() >= KEYS_PER_RECHECK
+                    || needless.len() >= PAGE_ENTRIES
+                {
+                    break;
+                }
+            }
             let is_expired = |(key, stat): &(Key, Stat)| {
                 let partition = table.partition_of(key).and_then(|id| map.partition(id));
                 partition.is_some_and(|it| !counts(stat, it.horizon))
@@ -142,7 +182,10 @@ impl Host {
             let asked_about = leftovers.iter().filter_map(|(key, _)| table.partition_of(key));
             let mut vouched_for: BTreeSet<_> = asked_about.collect();
             tracing::debug!(asking = disk.id().0, "handing over a page");
-            let mut released = hand_over.release(leftovers).await;
+            let mut released = Vec::new();
+            for page in leftovers.chunks(PAGE_ENTRIES) {
+                released.extend(hand_over.release(page.to_vec()).await);
+            }
 
             // This goes for the values that stay, too. The member whose word kept one here may have
             // been rolled back itself, and have brought the same value back.
@@ -153,28 +196,17 @@ impl Host {
                 hand_over.unfinished.extend(in_question);
             }
 
-            // An earlier word that they were forgotten may have reached the map only now, and the
-            // disk have joined again. Whatever it took in since shows under a map that says so.
-            let latest = self.node.map();
-            let now = latest.disk(disk.id())?;
-            // A bucket may have been revived whose keys were judged as garbage.
-            let is_revived = |(key, _): &(Key, Stat)| {
-                key::is_in_removed_bucket(&map, key)
-                    && (!key::is_in_removed_bucket(&latest, key)
-                        || key::is_kept(&latest, key) && !key::is_kept(&map, key))
-            };
-            if latest.partition_count() != map.partition_count() || released.iter().any(is_revived)
-            {
-                return None;
+            released.retain(|(key, _)| {
+                table.partition_of(key).is_some_and(|id| vouched_for.contains(&id))
+            });
+            loop {
+                let page = Vec::from_iter(released.drain(..released.len().min(PAGE_ENTRIES)));
+                self.drop_page(disk, &map, std::mem::take(&mut needless), page).await?;
+                if released.is_empty() {
+                    break;
+                }
             }
-            let may_go = |id| vouched_for.contains(&id) && is_surplus(now, id);
-            released.retain(|(key, _)| table.partition_of(key).is_some_and(may_go));
-            let forget = |(key, stat): (Key, Stat)| {
-                tracing::trace!(path = "entry-forgotten");
-                store.forget(key, stat.version)
-            };
-            try_join_all(needless.into_iter().chain(released).map(forget)).await.ok()?;
-            from = page.next;
+            from = next;
             if from.is_none() && newest.is_some() {
                 (from, newest) = (Some(Key::new()), newest.map(|it| it * GROWTH).filter(is_a_part));
             }
@@ -200,6 +232,49 @@ impl Host {
         }
         Some(hand_over.unfinished.is_empty())
     }
+
+    /// Drops entries that were found under `map` to be `needless`, or were `released` by the members.
+    async fn drop_page(
+        &self,
+        disk: &ServingDisk,
+        map: &Map,
+        needless: Vec<(Key, Stat)>,
+        mut released: Vec<(Key, Stat)>,
+    ) -> Option<()> {
+        // An earlier word that they were forgotten may have reached the map only now, and the
+        // disk have joined again. Whatever it took in since shows under a map that says so.
+        let latest = self.node.map();
+        let now = latest.disk(disk.id())?;
+        // A bucket may have been revived whose keys were judged as garbage.
+        let is_revived = |(key, _): &(Key, Stat)| {
+            key::is_in_removed_bucket(map, key)
+                && (!key::is_in_removed_bucket(&latest, key)
+                    || key::is_kept(&latest, key) && !key::is_kept(map, key))
+        };
+        if latest.partition_count() != map.partition_count() || released.iter().any(is_revived) {
+            return None;
+        }
+        released.retain(|(key, _)| key::partition(map, key).is_some_and(|id| is_surplus(now, id)));
+        let forget = |(key, stat): (Key, Stat)| {
+            tracing::trace!(path = "entry-forgotten");
+            disk.replica.store.forget(key, stat.version)
+        };
+        try_join_all(needless.into_iter().chain(released).map(forget)).await.ok().map(drop)
+    }
+}
+
+impl ServingDisk {
+    /// Whether its leftovers may wait for the next ones. Each hand-over reads the whole index.
+    fn may_keep_leftovers(&self, map: &Map) -> bool {
+        map.may_keep_leftovers(self.id(), || {
+            let stats = self.replica.stats();
+            stats.used_bytes * 100 / stats.capacity_bytes.max(1)
+        }) && self.unreadable.lock().is_none()
+    }
+}
+
+fn is_moving(map: &Map) -> bool {
+    map.moving().next().is_some()
 }
 
 /// The forgotten floors that a disk has settled in partitions that it is not in.
