@@ -139,6 +139,16 @@ impl Follower {
         (log.head, self.map())
     }
 
+    /// The deltas after `epoch` that lead to `position`, as far as this node still has them.
+    pub fn deltas_between(&self, epoch: Epoch, position: Position) -> Option<Vec<Entry>> {
+        let log = self.log.lock();
+        let is_between =
+            |it: &&Entry| epoch < it.position.epoch && it.position.epoch <= position.epoch;
+        let deltas =
+            Vec::from_iter(log.recent.iter().map(|(_, it)| it).filter(is_between).cloned());
+        (deltas.last()?.position == position).then_some(deltas)
+    }
+
     /// The map, encoded.
     pub fn snapshot(&self) -> Snapshot {
         let (position, map) = self.head();

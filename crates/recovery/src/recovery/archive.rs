@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cairn_map::registry::{Position, Snapshot};
+use cairn_map::registry::{Entry, Position, Snapshot};
 use cairn_map::{DiskId, Epoch, Level};
 use futures::future::BoxFuture;
 
@@ -29,6 +29,12 @@ pub trait Archive: Send + Sync + 'static {
 
     /// Replaces it, atomically and durably.
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>>;
+
+    /// Does the same by adding the `deltas` that lead on from the saved map. `None` if a whole map is
+    /// to be saved instead.
+    fn extend(&self, _deltas: Vec<Entry>) -> Option<BoxFuture<'_, Result<(), String>>> {
+        None
+    }
 
     /// The last vow saved.
     fn load_vow(&self) -> BoxFuture<'_, Option<Position>>;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_map::DiskId;
-use cairn_map::registry::{Position, Snapshot};
+use cairn_map::registry::{Entry, Position, Snapshot};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -64,6 +64,10 @@ impl Archive for MonitoredArchive {
 
     fn save(&self, snapshot: Snapshot) -> BoxFuture<'_, Result<(), String>> {
         self.monitor(File::Map, self.archive.save(snapshot))
+    }
+
+    fn extend(&self, deltas: Vec<Entry>) -> Option<BoxFuture<'_, Result<(), String>>> {
+        Some(self.monitor(File::Map, self.archive.extend(deltas)?))
     }
 
     fn load_vow(&self) -> BoxFuture<'_, Option<Position>> {

@@ -92,7 +92,11 @@ impl RestoreGuard {
         if !self.untold_leavings(&map).is_empty() {
             return Err("the saved map knows of moves that the registry has yet to hear of".into());
         }
-        self.archive.save(Snapshot { position, map: map.encode() }).await?;
+        let deltas = self.node.follower.deltas_between(*archived, position);
+        match deltas.and_then(|it| self.archive.extend(it)) {
+            Some(extension) => extension.await?,
+            None => self.archive.save(Snapshot { position, map: map.encode() }).await?,
+        }
         *archived = position.epoch;
         self.secured.store(map.ratified().0, SeqCst);
         self.newest_node.store(newest_node(&map), SeqCst);
