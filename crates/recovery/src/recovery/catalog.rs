@@ -14,10 +14,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cairn_map::{BucketId, CatalogEntry, Change, Epoch, Map, Rule};
+use cairn_map::{BucketId, CatalogEntry, CatalogView, Change, Epoch, Map, Rule};
 use cairn_store::{Error, Handle};
 use futures::future::try_join_all;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use super::catalog_names::{self, names_of};
 use crate::message::Refusal;
@@ -37,12 +37,24 @@ pub struct Catalog {
     synced: tokio::sync::Mutex<Option<Epoch>>,
     /// The same, for those who must not wait for a later sync.
     level: RwLock<Option<Epoch>>,
+    /// What the last sync has left on the disk, unless that was cut short.
+    left: Mutex<Option<Held>>,
+}
+
+/// A map whose catalog is ratified, the entries that the disk holds, and those that it should.
+type Comparison = (Arc<Map>, BTreeSet<CatalogEntry>, BTreeSet<CatalogEntry>);
+
+/// What a disk holds, so that the next sync need not read it.
+struct Held {
+    catalog: CatalogView,
+    /// The entries that it keeps beside those.
+    surplus: BTreeSet<CatalogEntry>,
 }
 
 impl Catalog {
     pub fn new(node: Arc<Node>, store: Handle) -> Self {
-        let (flushed, synced, level) = Default::default();
-        Self { node, store, flushed, synced, level }
+        let (flushed, synced, level, left) = Default::default();
+        Self { node, store, flushed, synced, level, left }
     }
 
     pub fn has(&self, bucket: BucketId) -> bool {
@@ -137,36 +149,76 @@ impl Catalog {
             let (_, torn) = catalog_names::entries_in(&names_on(&self.store).await?);
             self.forget(torn).await?;
         }
-        let (held, map) = loop {
-            let rebuilt_at = self.node.peek_map().rebuilt_at();
-            let held = self.recall().await?;
-            // What is not ratified may be undone, and the disk would then bring it back. Later
-            // changes are not waited for, as clients may never stop making them.
-            let map = self.node.map();
-            let later = self.node.map_where(|it| map.catalog_changed_at() <= it.ratified()).await;
-            // Another disk may just have brought back the bucket of a setting.
-            if later.rebuilt_at() == rebuilt_at && !held.iter().any(|it| lacks_setting(&map, it)) {
-                break (held, map);
-            }
+        let (map, held, wanted) = match self.compare_changes().await {
+            Some(comparison) => comparison,
+            None => self.compare_all().await?,
         };
-        let wanted: BTreeSet<_> = map.catalog().collect();
+        *self.left.lock() = None;
         // A second removal comes before its count, which alone would say that the bucket is back.
         let (first, rest): (Vec<_>, _) = wanted.difference(&held).cloned().partition(|entry| {
             matches!(*entry, CatalogEntry::Removed(id) if held.contains(&CatalogEntry::Doubted(id)))
         });
         self.write(first).await?;
         self.write(rest).await?;
-        *self.flushed.write() = map.buckets().map(|bucket| bucket.id).collect();
-        let mut outdated = Vec::new();
-        for entry in held.difference(&wanted).filter(|entry| !map.lacks(entry)) {
-            if !self.is_needed_to_revive(&map, entry).await? {
+        for entry in &wanted {
+            match *entry {
+                CatalogEntry::Created { id, .. } => _ = self.flushed.write().insert(id),
+                CatalogEntry::Removed(id) => _ = self.flushed.write().remove(&id),
+                _ => {}
+            }
+        }
+        let (mut outdated, mut surplus) = (Vec::new(), BTreeSet::new());
+        for entry in held.difference(&wanted) {
+            if map.lacks(entry) || self.is_needed_to_revive(&map, entry).await? {
+                surplus.insert(entry.clone());
+            } else {
                 outdated.extend(names_of(entry));
             }
         }
         self.forget(outdated).await?;
+        *self.left.lock() = Some(Held { catalog: map.catalog_view(), surplus });
         *synced = Some(map.catalog_changed_at());
         *self.level.write() = *synced;
         Ok(())
+    }
+
+    /// Reads the disk's whole catalog, and gives the map what it lacks.
+    async fn compare_all(&self) -> Result<Comparison, Error> {
+        tracing::debug!(path = "whole-catalog-read");
+        loop {
+            let rebuilt_at = self.node.peek_map().rebuilt_at();
+            let held = self.recall().await?;
+            let map = self.node.map();
+            // Another disk may just have brought back the bucket of a setting.
+            if self.await_ratification(&map).await == rebuilt_at
+                && !held.iter().any(|it| lacks_setting(&map, it))
+            {
+                let wanted = map.catalog().collect();
+                return Ok((map, held, wanted));
+            }
+        }
+    }
+
+    /// Leaves out what has stayed the same since the last sync. `None` if the disk may have something
+    /// to tell the map, which takes a rebuilt registry or a bucket that has come back.
+    async fn compare_changes(&self) -> Option<Comparison> {
+        let map = self.node.map();
+        let [held, wanted] = {
+            let left = self.left.lock();
+            let Held { catalog, surplus } = left.as_ref()?;
+            let [before, after] = map.catalog_since(catalog)?;
+            [&before | surplus, after]
+        };
+        let is_news = |it| map.lacks(it) || matches!(it, CatalogEntry::Doubted(_));
+        let is_plain = !held.iter().chain(&wanted).any(is_news);
+        (is_plain && self.await_ratification(&map).await == map.rebuilt_at())
+            .then_some((map, held, wanted))
+    }
+
+    /// What is not ratified may be undone, and the disk would then bring it back. Later changes are not
+    /// waited for, as clients may never stop making them. Gives the registry's last rebuild by then.
+    async fn await_ratification(&self, map: &Map) -> Epoch {
+        self.node.map_where(|it| map.catalog_changed_at() <= it.ratified()).await.rebuilt_at()
     }
 
     /// Whether `entry` has the name or a setting of a removed bucket of which the disk still has keys.

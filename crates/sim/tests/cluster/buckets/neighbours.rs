@@ -1,14 +1,15 @@
 //! Changes to one bucket or access key fail no request of another.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use cairn_bench::history::Condition;
-use cairn_cluster::{Config, Error};
+use cairn_cluster::{Config, Error, read_catalog};
 use cairn_map::{AccessKey, BucketAccess, Change, NodeId, Public, Setting, Versioning};
-use cairn_sim::cluster::machinery::Timing;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Layout, World, ms, script};
+use cairn_sim::cluster::machinery::{Timing, trace};
+use cairn_sim::cluster::{Layout, World, ms, script, until_nothing};
 use futures::future::{join, join_all};
 
 use crate::stage::*;
@@ -110,4 +111,32 @@ fn a_change_has_its_turn_beside_others_that_fence_only_because_they_overlap() {
         Ok(())
     };
     campaign(4).run(|run| script(run, layout, scene).map(|it| it.counters)).expect_no_violation();
+}
+
+#[test]
+fn no_disk_reads_its_catalog_again_for_a_bucket_that_is_made_set_or_removed() {
+    holds(async |stage| {
+        let before = trace::counted("whole-catalog-read");
+        let is_level = async || {
+            let catalog = BTreeSet::from_iter(stage.map().catalog());
+            until_nothing(async || {
+                for replica in [A, B, C].into_iter().flat_map(|it| stage.machine(it).replicas()) {
+                    if read_catalog(&replica.store).await.ok().as_ref() != Some(&catalog) {
+                        return Some("a disk's catalog differs from the map's".into());
+                    }
+                }
+                None
+            })
+            .await
+        };
+        for turn in 0..2 {
+            fence(&stage, WRITER, 0, turn).await.expect("all is well");
+            is_level().await?;
+        }
+        fence(&stage, WRITER, 2, 0).await.expect("all is well");
+        is_level().await?;
+        assert_eq!((stage.map().buckets().count(), stage.map().removed_buckets().len()), (2, 1));
+        assert!(before > 0 && trace::counted("whole-catalog-read") == before);
+        Ok(())
+    });
 }
