@@ -480,6 +480,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The oracle wants a record flushed where there is no disk](the-oracle-wants-a-flush-with-no-disk.md) | fixed |
 | [The simulated operator leaves a time that was accepted by a slow clock](a-time-accepted-by-a-slow-clock.md) | fixed |
 | [The oracle cannot open a drive that its node can](the-oracle-cannot-open-what-a-node-can.md) | fixed |
+| [A rotten version cannot be deleted beneath a failed write](a-rotten-version-beneath-a-failed-write.md) | open |
 | [The oracle forgets which member a failed put was waiting for](the-oracle-forgets-who-was-awaited.md) | fixed |
 | [The oracle counts on a drive that its cache masks](the-oracle-counts-on-a-drive-that-its-cache-masks.md) | fixed |
 | [The checker of versions does not finish some histories](a-history-that-the-checker-cannot-finish.md) | fixed |

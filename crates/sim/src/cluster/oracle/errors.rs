@@ -20,10 +20,10 @@ use crate::cluster::{Machine, World, ms};
 /// be put together from the disks that the map has it on.
 ///
 /// A write that failed on its way to a second drive must not cost the value before it, so there
-/// that is not enough: the other members must have been in no state to say that they never had it.
+/// that is not enough: the other members must have been in no state to say that they never had it, or
+/// that value must be beyond repair too.
 pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
-    let (map, now) = (world.map(), executor::now());
-    let version = |disk| Some(world.drive(disk).contents().autopsy().stat(key)?.version);
+    let map = world.map();
     let acknowledged = world.history.newest_acknowledged().get(key).map(|write| write.version);
     // Nodes that run on wrecked drives still know of a write that no autopsy finds.
     let is_wreck = |disk: &Disk| {
@@ -31,8 +31,18 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
         drive.is_harmed() && drive.contents().autopsy().opened.is_err()
     };
     let are_wrecks = world.disks_for(&map, key).into_iter().all(is_wreck);
-    let found = world.disks_for(&map, key).into_iter().filter_map(version).max();
-    let Some(newest) = found.or(acknowledged.filter(|_| are_wrecks)) else { return false };
+    let newest = versions_on_disks(world, key).pop_last().or(acknowledged.filter(|_| are_wrecks));
+    newest.is_some_and(|it| is_version_beyond_repair(world, key, it))
+}
+
+fn versions_on_disks(world: &World, key: &Key) -> BTreeSet<Version> {
+    let version = |disk| Some(world.drive(disk).contents().autopsy().stat(key)?.version);
+    world.disks_for(&world.map(), key).into_iter().filter_map(version).collect()
+}
+
+fn is_version_beyond_repair(world: &World, key: &Key, newest: Version) -> bool {
+    let (map, now) = (world.map(), executor::now());
+    let acknowledged = world.history.newest_acknowledged().get(key).map(|write| write.version);
     let holds = |drive: &Drive| drive.contents().autopsy().holds(key, newest);
     // A running store goes by the index in its memory, and cannot find what another medium has.
     let mut alive = world.drives().filter(|(machine, _)| !machine.is_dead());
@@ -79,6 +89,8 @@ pub fn is_beyond_repair(world: &World, key: &Key) -> bool {
         [only] if acknowledged != Some(newest) => {
             world.registry.maps_since(only).iter().any(|map| has_no_witness(map))
                 || copies.with_twins(key).0.iter().filter_map(arrival).count() > 1
+                || (versions_on_disks(world, key).range(..newest).next_back())
+                    .is_some_and(|&before| is_version_beyond_repair(world, key, before))
         }
         _ => true,
     };

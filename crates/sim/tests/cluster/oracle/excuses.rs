@@ -829,3 +829,20 @@ fn a_failed_put_that_rots_on_two_drives_may_give_errors_though_no_autopsy_saw_it
     });
     assert_eq!(needed(&counters), [Excuse::NoIntactCopy]);
 }
+
+/// No node can make the failed put void, as that takes the value before it.
+#[test]
+fn so_may_one_that_rots_on_its_only_drive_if_every_copy_of_the_value_before_has_rotted_too() {
+    let counters = holds_uncached(async |stage| {
+        stage.client(WRITER).put(KEY, 200).await.expect("all are well");
+        let unheard = (stage.cut(A, [B, C]), stage.hold(WRITER, [B, C], "Commit"));
+        assert!(stage.client(WRITER).hanging_up_after(ms(100)).put(KEY, 200).await.is_err());
+        stage.restart(WRITER);
+        for node in [A, B, C] {
+            rot_at(&stage, node).await;
+        }
+        drop(unheard);
+        Ok(())
+    });
+    assert_eq!(needed(&counters), [Excuse::NoIntactCopy]);
+}

@@ -253,3 +253,20 @@ fn a_lone_member_serves_settled_versions_and_their_listing() {
         Ok(())
     });
 }
+
+/// The failed write cannot be made void, as that takes the bytes, and no claim passes it until it is.
+#[test]
+#[should_panic(expected = "cannot be read: every reachable copy of the object is damaged")]
+fn known_issue_a_rotten_version_cannot_be_deleted_if_a_change_of_its_tags_reached_one_disk() {
+    holds_once_enabled(async |stage| {
+        let kept = stage.add().await;
+        let unheard = (stage.cut(A, [B, C]), stage.hold_for(kept.id, [B, C], "Commit"));
+        assert!(stage.client(WRITER).hanging_up_after(ms(200)).set_tags(KEY).await.is_err());
+        stage.restart(WRITER);
+        [A, B, C].into_iter().for_each(|node| rot_newest(&stage, node));
+        drop(unheard);
+        stage.order(Operation::Scrub).await?;
+        sleep(ms(5000)).await;
+        Ok(())
+    });
+}
