@@ -27,3 +27,6 @@ The model now demands that no acknowledged write bears the sign. Without `Rule::
 
 **A bug of the fix.** A change of tags that cannot link its object succeeds if a put has replaced that. It took the object's new birth for such a put, and so acknowledged tags that it had not written.
 A thousand seeds missed that, and a longer hunt found it eight times, as with `cluster` seed 358666688602129 of commit 2881271f. It now asks for another write. `a_new_birth_of_the_object_does_not_pass_for_its_replacement`
+
+The oracle lets a disk drop a put that is still under way, if two further drives get it before anybody is told. It did not know the put under its new birth (`swarm` seed 373310891560019 at 91011421).
+Test: `a_put_that_is_still_under_way_may_be_dropped_as_failed_and_then_be_born_anew`.

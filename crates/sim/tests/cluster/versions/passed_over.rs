@@ -156,6 +156,27 @@ fn a_streamed_put_is_born_anew_where_its_first_commit_has_landed() {
     });
 }
 
+/// The oracle must know the put under its new birth, or A seems to have dropped an acknowledged one.
+#[test]
+fn a_put_that_is_still_under_way_may_be_dropped_as_failed_and_then_be_born_anew() {
+    holds_once_enabled(async |stage| {
+        stage.add_newcomer().await?;
+        let stall = stage.hold(WRITER, [B, C, D], "Commit");
+        let put = stage.client(WRITER).put(KEY, 200);
+        stage.until_caught(&stall, 2).await?;
+        sleep(ms(100)).await;
+        let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
+        stage.give_up(A).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        put_conditionally(&stage).await.ok();
+        drop(away);
+        until("A has handed over", || stage.disk(A).leftover.is_empty()).await?;
+        stall.release();
+        put.await.expect("it is sent again");
+        Ok(())
+    });
+}
+
 const E: NodeId = NodeId(7);
 
 /// One newcomer has a failed put, and the other the only copy of the claim that passed it over. The rebuilt
