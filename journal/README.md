@@ -183,6 +183,9 @@ Only the first three entries were measured with the present rules for safety, or
 | [What `setup` demands](what-setup-demands.md) | Off loopback, certificates and zones. A risk takes a word, and a cluster that exists keeps what it has. |
 | [A survivor that crashes](a-survivor-that-crashes.md) | It cannot serve, as a restore looks the same. |
 | [An outage does not lean on etcd](an-outage-does-not-lean-on-etcd.md) | Requests share paced reads, and a late call has its member of etcd probed. |
+| [Marking a silent node](marking-a-silent-node.md) | One change marks all its disks, three deputies ask all nodes for the rest, and probes of etcd are paced. |
+| [An idle node](an-idle-node.md) | Four calls a second in place of 38, and its chores wake it together. |
+| [Whole under load](whole-under-load.md) | Each mark must be seen to go, and not all at one moment. |
 | [Seals in a large cluster](seals-in-a-large-cluster.md) | One change for each disk, recorded at times that all nodes share. |
 | [A vote for a full disk](a-vote-for-a-full-disk.md) | Under `--never-restored` it votes again after a crash and stays behind, if neither peer has a mark. |
 | [etcd as its makers advise](etcd-as-its-makers-advise.md) | Its metrics may be on other ports, and a refused compaction is a trouble. |
