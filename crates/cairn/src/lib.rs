@@ -10,6 +10,7 @@ mod dev;
 mod founding;
 mod log_queue;
 mod manifest;
+mod nap;
 mod node;
 mod offline;
 mod operator;

@@ -87,7 +87,7 @@ impl Daemon {
 
     pub async fn keep_opening_missing_disks(self: Arc<Self>) {
         loop {
-            crate::node::runtime::nap(LOOK_FOR_MISSING_EVERY).await;
+            crate::nap::nap(LOOK_FOR_MISSING_EVERY).await;
             self.open_missing_disks().await;
         }
     }

@@ -65,7 +65,7 @@ impl Daemon {
     /// So that a file which is put right needs no restart.
     pub async fn keep_looking_for_master_keys(self: Arc<Self>) {
         loop {
-            crate::node::runtime::nap(RETRY_EVERY).await;
+            crate::nap::nap(RETRY_EVERY).await;
             let needed = self.host().map(|it| Keys::masters_of(&it.node().map()));
             if lack(&needed.unwrap_or_default(), &self.master_keys_last_read()).is_some() {
                 self.read_master_keys().await.ok();

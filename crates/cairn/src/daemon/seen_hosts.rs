@@ -8,7 +8,7 @@ use cairn_s3::Hosts;
 
 use super::Daemon;
 use crate::config::Config;
-use crate::node::runtime::nap;
+use crate::nap::nap;
 use crate::secrets;
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);

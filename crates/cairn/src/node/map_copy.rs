@@ -56,7 +56,7 @@ pub async fn keep_on_each_disk(host: Arc<Host>) {
         tokio::select! {
             () = opened => {}
             _ = host.node().map_where(|map| standing(map) != before) => {}
-            () = super::runtime::nap(RETRY_EVERY / 2) => {}
+            () = crate::nap::nap(RETRY_EVERY / 2) => {}
         }
     }
 }
