@@ -43,8 +43,8 @@ Among over 16 nodes, both are now left to the first three nodes that are up, in 
 
 | 24 simulated nodes, all asking at once | Before | After |
 |---|--:|--:|
-| Probes, with the checker late | BEFORE_PROBES | at most 144 |
-| `SyncCatalog` after a start of all | BEFORE_SYNC | at most 72 |
+| Probes, with the checker late | 23 for each node | at most 144 in all |
+| `SyncCatalog` after a start of all | 23 for each node | at most 72 in all |
 
 To let a vouched registry stand in for the majority at every start would need no message. It was not built, as a false `trust-registry` would then let revoked keys in on nodes that could have known better.
 **It costs** lone reads up to 1.2 s while the first two deputies are dead and not yet known to be, and fails them while all three hang.
