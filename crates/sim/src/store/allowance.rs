@@ -15,7 +15,8 @@ pub enum Allowance {
     LostIndex,
     /// Durable batches are gone, the first of them has rotted, and the flush count shows it.
     LostTail,
-    /// The store stopped, and a write or a flush had failed, or four reads had.
+    /// The store stopped, and a write or a flush had failed, or four reads had. Or every copy of
+    /// the label of its flash area has rotted.
     Stop,
     /// An opening failed while requests failed, and the next one, without faults, did not.
     SecondOpening,

@@ -265,6 +265,12 @@ impl Oracle {
         self.rig.damage().is_some_and(|damage| have_hit(&damage))
     }
 
+    /// Whether no read may be left by which a store could tell that its flash area still works.
+    pub fn has_hit_every_label(&self) -> bool {
+        let bytes = self.rig.disk().flash_bytes();
+        self.faults(|damage| damage.hit_labels(bytes) == 2)
+    }
+
     /// Whether something has happened to `key` that may keep a link from having its `version`.
     pub fn may_have_gone(&self, key: &Key, version: u64) -> bool {
         let made = &self.made[key];
@@ -300,6 +306,7 @@ impl Oracle {
                 let cause = match self.hazard {
                     Hazard::Failing(_) => self.disk_errors() > 0,
                     Hazard::Flaky(_) => self.disk_errors() >= READS as u64,
+                    Hazard::Rotting(_) => self.has_hit_every_label(),
                     _ => false,
                 };
                 self.allow(Allowance::Stop, cause)

@@ -105,6 +105,19 @@ fn flash_is_added_resized_and_taken_away_without_loss() {
 }
 
 #[test]
+fn leaving_flash_waits_for_a_scrub_that_is_reading_there() {
+    let disk = Fixture::with_flash(7);
+    disk.put_many(0..3);
+    disk.rig.hold_back(|io| io.activity == Activity::Scrub);
+    drop(disk.store.scrub(1));
+    disk.settle();
+    let left = disk.store.use_flash(false);
+    disk.settle();
+    disk.rig.release();
+    assert_eq!(disk.wait(left), Ok(()));
+}
+
+#[test]
 fn an_area_that_has_grown_is_used_whole() {
     let disk = Fixture::with_flash(5);
     disk.put_many(0..25);

@@ -13,7 +13,7 @@ use crate::tuning::PIECE_SHARE;
 impl Store {
     /// Only a disk with a flash area does. There every such object is moved once in any case.
     pub(super) fn moves_to_pieces(&self) -> bool {
-        self.medium.scheduler.has_flash()
+        self.medium.scheduler.has_flash() && self.goes_apart(u64::MAX)
     }
 
     /// Which of `chunks`, from one extent and in its order, are the first such object.
@@ -29,11 +29,12 @@ impl Store {
     }
 
     /// How many of `chunks` make a stretch. It ends between two objects if it can, or the last would
-    /// be cut into two pieces.
+    /// be cut into two pieces. But short stretches are packed less tightly than a full disk needs.
     pub(super) fn count_to_read_together(&self, chunks: &[Chunk]) -> usize {
         let last = chunks.last().zip(self.gc.scanner.reverse_index.as_ref());
         let next = last.and_then(|(last, owners)| owners.chunks_from(last.place.plus(1)).next());
-        let Some(next) = next else { return chunks.len() };
+        let has_room = self.medium.extents.free_count() > self.watermarks().low;
+        let Some(next) = next.filter(|_| has_room) else { return chunks.len() };
         let other = chunks.iter().rposition(|chunk| !self.is_of_same_object(chunk, &next));
         other.map_or(chunks.len(), |nth| nth + 1)
     }

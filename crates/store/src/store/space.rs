@@ -290,6 +290,10 @@ impl Store {
         if !waiting || self.medium.scheduler.is_busy() || self.walks.any() || self.gc.is_reading() {
             return false;
         }
+        // It may have pinned an extent of flash, and lets go of that when its read ends.
+        if self.flash.is_pressing() && self.scrub.scanner.is_reading() {
+            return false;
+        }
         if self.checkpoints.is_running() {
             self.outputs.push_back(Output::Event(Event::Failed(Error::Full)));
             self.outputs.push_back(Output::Stopped(Error::Full));

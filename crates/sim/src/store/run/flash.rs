@@ -52,11 +52,21 @@ impl Flash {
     }
 }
 
+/// Whether no put would be admitted, so that no room is promised. Tombstones and notes can take a
+/// disk that far, and so can links after a restart.
+fn is_full(stats: &Stats) -> bool {
+    stats.used_bytes >= stats.capacity_bytes
+}
+
 impl Client {
     pub async fn use_flash(self, is_wanted: bool) -> Checked {
         match self.store.use_flash(is_wanted).await {
             // A later request has asked for something else.
             Err(Error::Closed) => Ok(()),
+            Err(Error::Full) if is_full(&self.store.stats()) => {
+                self.oracle.borrow_mut().excused_errors += 1;
+                Ok(())
+            }
             answer => self.await_done(std::future::ready(answer)).await,
         }
     }
@@ -122,7 +132,8 @@ impl Conformance {
             self.settle()?;
         }
         let stats = self.stats();
-        if self.setup.hazard != Hazard::Healthy || stats.flash.extents == 0 {
+        let lacks_room = stats.flash.live_bytes > 0 && is_full(&stats);
+        if self.setup.hazard != Hazard::Healthy || stats.flash.extents == 0 || lacks_room {
             return Ok(());
         } else if stats.flash.live_bytes > 0 {
             return Err(Violation(format!(
@@ -208,10 +219,11 @@ impl Conformance {
             && oracle.faults(|damage| {
                 damage.has_lost_superblocks()
                     || damage.has_hit_batch_and_echo()
-                    || damage.has_hit_label(self.flash.bytes)
+                    // A crash can tear the other.
+                    || damage.hit_labels(self.flash.bytes) > 0
             });
         match (self.flash.must_report.replace(opened.gone_back), opened.gone_back) {
-            (Some(true), false) => {
+            (Some(true), false) if !oracle.faults(|damage| damage.has_lost_superblocks()) => {
                 return Err(Violation(format!(
                     "the disk forgot that it has gone back: {opened:?}"
                 )));
