@@ -49,6 +49,23 @@ fn a_rebuild_leaves_free_extents_to_the_clients() {
 }
 
 #[test]
+fn a_crowd_of_uploads_is_served_or_told_to_slow_down() {
+    let report = run("--size 8MiB..32MiB --parts-at-once 4 --mix 0,1,0 --disks 1 --disk-gib 8 \
+         --objects 10 --closed-loop --phase 1x5 --phase 30x1");
+    assert_eq!(report.matches("as overload, 0 failed").count(), 2, "{report}");
+    assert!(report.contains("disk_shed_calls"), "{report}");
+}
+
+#[test]
+fn with_the_log_on_flash_commits_take_none_of_the_platters_time() {
+    let report = run("--size 4KiB..512KiB --disks 1 --disk-gib 2 --full 5 --flash-log 10 \
+         --phase 60x10 --phase 60x10");
+    let (_, last) = report.rsplit_once("operations a second").unwrap();
+    assert!(last.contains("within the limits") && last.contains(" 0.0 spills"), "{report}");
+    assert!(busy_ms(last, "commit") < 10 && busy_ms(last, "gc") > 0, "{report}");
+}
+
+#[test]
 fn cloned_disks_are_full_and_serve_the_objects_of_the_one_that_fails() {
     let report = run("--size 4KiB..2MiB --nodes 12 --disks 1 --disk-gib 2 --full 50 --cloned \
          --mix 180,0,40 --phase 10x2 --phase 10x15 --fail-in 2");

@@ -37,6 +37,9 @@ pub const BURST_BYTES: u64 = 1 << 30;
 pub const BURST_SHARE: u32 = 6;
 /// Large writes leave so many extents to small puts, which are most requests and few of the bytes.
 pub const THROTTLED_EXTENTS: u32 = 2;
+/// On a hard disk they also leave this share of its headroom, up to so much.
+pub const THROTTLED_SHARE: u32 = 4;
+pub const THROTTLED_BYTES: u32 = 64 << 20;
 /// Clients fill so many extents for each that is saved for a waiting compaction. With fewer they
 /// would wait for it, and with more the runs would pile up.
 pub const FILLED_PER_SAVED: u64 = 2;
@@ -182,6 +185,8 @@ pub const CANDIDATES: usize = 48;
 /// Its seek counts this much less for each deadline that it has waited. With more the head travels
 /// further, and with less runs come to starve.
 pub const AGE_BONUS: Duration = Duration::from_millis(10);
+/// A copy gets that for the time since copies were last served, and this many times less before.
+pub const COPY_AGEING: f64 = 8.0;
 /// It counts this much more if no client waits for it, if it is for a copy, or for a scrub, and more
 /// again if it is of moves that are still gathering.
 pub const HANDICAP: Duration = Duration::from_millis(6);

@@ -137,4 +137,8 @@ impl Service for Server {
     fn has_flash(&self, disk: DiskId) -> bool {
         self.replica(disk).is_some_and(|replica| !replica.store.seeks())
     }
+
+    fn has_hard_disk(&self) -> bool {
+        self.replicas.load().values().any(|replica| replica.store.seeks())
+    }
 }

@@ -98,17 +98,17 @@ async fn a_home_caches_only_the_very_value_that_its_disk_has() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_get_from_a_hard_disk_reserves_five_windows_ahead_unless_memory_is_short() {
+async fn a_long_get_from_a_hard_disk_reserves_nine_windows_ahead_unless_memory_is_short() {
     let stage = hard_disks(0).await;
-    stage.put("long", &body(2, 8 * WINDOW)).await.unwrap();
+    stage.put("long", &body(2, 12 * WINDOW)).await.unwrap();
     let transfers = &stage.client.node.transfers;
-    for (taken_bytes, windows) in [(0, 5), (transfers.limit() / 2, 2)] {
+    for (taken_bytes, windows) in [(0, 9), (transfers.limit() / 2, 2)] {
         let _taken = transfers.take(taken_bytes);
         stage.calls("").await;
         let get = stage.client.get(&stage.bucket, "long", crate::ByteRange::ALL.into());
         let mut object = get.await.unwrap();
         assert_eq!(transfers.used() - taken_bytes, (windows + 1) * WINDOW as u64);
-        assert_eq!(drain(&mut object.body).await, Ok(body(2, 8 * WINDOW)));
+        assert_eq!(drain(&mut object.body).await, Ok(body(2, 12 * WINDOW)));
     }
 }
 

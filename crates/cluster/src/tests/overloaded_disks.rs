@@ -98,10 +98,10 @@ async fn a_large_put_whose_quorum_needs_an_overloaded_disk_is_refused_and_stores
 }
 
 #[tokio::test(start_paused = true)]
-async fn flash_is_not_asked_before_a_large_put() {
+async fn while_commits_are_quick_only_a_put_of_more_than_a_window_asks_first() {
     let stage = Stage::new().await;
-    for _ in 0..3 {
-        stage.put("long", &body(2, 2 * WINDOW)).await.unwrap();
-        assert_eq!(stage.calls("MayPut").await, []);
+    for size_bytes in [WINDOW, WINDOW, WINDOW, 2 * WINDOW] {
+        stage.put("long", &body(2, size_bytes)).await.unwrap();
+        assert_eq!(stage.calls("MayPut").await.is_empty(), size_bytes == WINDOW);
     }
 }

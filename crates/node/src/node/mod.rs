@@ -49,6 +49,9 @@ pub trait Service: Send + Sync {
 
     /// Whether `disk` is served here, and does not seek.
     fn has_flash(&self, disk: DiskId) -> bool;
+
+    /// Whether a disk that seeks is served here.
+    fn has_hard_disk(&self) -> bool;
 }
 
 /// What all parts of one node share.
@@ -277,6 +280,11 @@ impl Node {
     /// Whether `disk` is one of this node's, and does not seek.
     pub fn has_flash(&self, disk: DiskId) -> bool {
         self.service.get().and_then(Weak::upgrade).is_some_and(|service| service.has_flash(disk))
+    }
+
+    /// Whether it serves a disk that seeks. Its peers then probably do too.
+    pub fn has_hard_disk(&self) -> bool {
+        self.service.get().and_then(Weak::upgrade).is_some_and(|service| service.has_hard_disk())
     }
 
     /// Asks `node` a question of upkeep.

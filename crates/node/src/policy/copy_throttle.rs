@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use super::RateLimiter;
 use super::tuning::{
-    BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES, INTAKE_SECONDS, INTAKE_TURN_BYTES,
-    LEAST_INTAKE_BYTES_PER_SECOND,
+    BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES, FLASH_SLACK_BYTES, INTAKE_BACKLOG_PERCENT,
+    INTAKE_SECONDS, INTAKE_TURN_BYTES, LEAST_INTAKE_BYTES_PER_SECOND,
 };
 use crate::{Instant, Runtime};
 
@@ -35,11 +35,16 @@ impl CopyThrottle {
     }
 }
 
-/// One hard disk's limit on copies into the partitions that it is joining.
+/// One hard disk's limit on copies into the partitions that it is joining, or through its log on flash.
 #[derive(Default)]
 pub struct Intake(tokio::sync::Mutex<RateLimiter>);
 
 impl Intake {
+    /// The slack for copies that pass through a log on flash.
+    pub fn slack_of_flash(backlog_percent: u8) -> u64 {
+        u64::from(INTAKE_BACKLOG_PERCENT.saturating_sub(backlog_percent)) * FLASH_SLACK_BYTES
+    }
+
     /// Waits until `bytes` may come. Each turn is charged by what `slack_bytes` gives when it begins.
     pub async fn wait(&self, runtime: &dyn Runtime, bytes: u64, slack_bytes: impl Fn() -> u64) {
         for paid_bytes in (0..bytes).step_by(INTAKE_TURN_BYTES as usize) {

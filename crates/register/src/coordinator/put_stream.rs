@@ -211,7 +211,7 @@ impl PutStream {
                 return Ok(());
             };
             let limit = if needed {
-                node.config.quorum_timeout
+                node.admission.commit_timeout(&node.config, 0, since)
             } else {
                 self.straggler_wait(straggler, since)
             };

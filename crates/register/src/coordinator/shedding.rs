@@ -13,11 +13,14 @@ use crate::route::{MAX_SEATS, Route, Seat};
 use crate::{Error, Registers};
 
 impl Registers {
-    /// Asks the members, unless this node's commits have lately been too quick for a busy hard disk.
+    /// Asks the members. A put of one window is spared that if this node has no hard disk, and its commits
+    /// have lately been quick. Those alone say nothing, as a busy hard disk's log may be on flash.
     pub async fn require_disk_time(&self, key: &Key, size_bytes: u64) -> Result<(), Error> {
         let node = &self.node;
         if size_bytes > node.config.window_bytes / LARGE_SHARE
-            && node.admission.commits.is_slow()
+            && (node.admission.commits.is_slow()
+                || size_bytes > node.config.window_bytes
+                || node.has_hard_disk())
             && let Ok(route) = node.route(key)
             && Box::pin(self.needs_overloaded_disk(&route)).await
         {

@@ -17,13 +17,20 @@ impl Handler<'_> {
 
     /// The same for `op`, if it is of a large put. A streamed body is mostly written at its commit.
     pub(super) fn queue_write(&self, op: &Op) -> Option<Queued<'_>> {
-        let windows = match op {
+        let is_large = length(op.blocks()) > self.node.config.window_bytes / LARGE_SHARE;
+        let (queued, is_first) = match op {
             Op::Commit { content: Content::Object { body: Source::Streamed(_), .. }, .. } => {
-                BODY_WINDOWS
+                (self.queue(Work::Write, BODY_WINDOWS)?.of_stream(), false)
             }
-            op => (length(op.blocks()) > self.node.config.window_bytes / LARGE_SHARE).into(),
+            Op::Append { offset, .. } => {
+                (self.queue(Work::Write, is_large.into())?.of_stream(), *offset == 0)
+            }
+            _ => (self.queue(Work::Write, is_large.into())?, true),
         };
-        self.queue(Work::Write, windows)
+        if is_first {
+            self.replica.load.note_arrival();
+        }
+        Some(queued)
     }
 
     pub fn finish(&self, queued: Option<Queued>) {
@@ -37,7 +44,10 @@ impl Handler<'_> {
             let stats = store.stats();
             stats.free_extents < stats.watermarks.throttle
         };
-        if store.seeks() && !self.replica.load.admits(work, self.node.now(), gc_lags) {
+        let (load, now) = (&self.replica.load, self.node.now());
+        let spares_flash =
+            || work == Work::Write && load.spares_flash(store.flash_backlog_percent(), now);
+        if store.seeks() && (spares_flash() || !load.admits(work, now, gc_lags)) {
             self.node.counters.note(Event::ShedAtDisk);
             return Err(Refusal::Overloaded);
         }

@@ -1,7 +1,10 @@
 //! The rule for free space: marks on the count of free extents, as a kernel has for free pages.
 
 use crate::Geometry;
-use crate::tuning::{BURST_BYTES, BURST_SHARE, HEADROOM_SHARE, THROTTLED_EXTENTS, WATERMARK_SHARE};
+use crate::tuning::{
+    BURST_BYTES, BURST_SHARE, HEADROOM_SHARE, THROTTLED_BYTES, THROTTLED_EXTENTS, THROTTLED_SHARE,
+    WATERMARK_SHARE,
+};
 
 /// Counts of free extents at which the store changes what it does.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -31,7 +34,9 @@ impl Watermarks {
         let burst = (BURST_BYTES / u64::from(geometry.extent_bytes)) as u32;
         let (throttle, usable) = (low + THROTTLED_EXTENTS + 1, spare.saturating_sub(low));
         let headroom = burst.clamp(usable / HEADROOM_SHARE, usable / BURST_SHARE);
-        Self { min, throttle, low, high: throttle + headroom }
+        // On a small disk, a few extents last small puts for less than a second.
+        let sooner = (headroom / THROTTLED_SHARE).min(THROTTLED_BYTES / geometry.extent_bytes);
+        Self { min, throttle: throttle + sooner, low, high: throttle + headroom }
     }
 
     /// From `min` to `low` on a large disk.

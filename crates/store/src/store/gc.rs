@@ -185,11 +185,13 @@ impl Store {
     fn has_enough_moves(&self) -> bool {
         let (moves, scheduler) = (&self.gc.moves, &self.medium.scheduler);
         let unwritten = moves.iter().filter(|moved| !scheduler.is_durable(moved.written));
-        let bytes = unwritten.map(|moved| u64::from(moved.bytes));
+        let bytes: u64 = unwritten.map(|moved| u64::from(moved.bytes)).sum();
+        // With the log on flash they are outside the window, and may be as much as all of it.
+        let bytes = if scheduler.has_flash() { bytes / 2 } else { bytes };
         let pieces = self.gc.unrecorded_pieces().count();
         moves.len() - pieces >= MOVES_IN_FLIGHT
             || pieces >= PIECES_IN_FLIGHT
-            || (self.seeks() && scheduler.is_worth_a_flush(bytes.sum()))
+            || (self.seeks() && scheduler.is_worth_a_flush(bytes))
     }
 
     /// Leaves the stretch where it is, until the fault has passed or a repair has replaced the
@@ -250,7 +252,7 @@ impl Store {
                 bytes += sizes[sizes.len() - 1];
             }
         }
-        let Some((start, fitting)) = self.allocate_piece(&sizes) else { return false };
+        let Some((start, fitting)) = self.allocate_piece(&sizes, true) else { return false };
         let copies = self.gc.scanner.stretch.drain(object.start..object.start + fitting).collect();
         let written = self.write_copies(copies, start, Target::Piece);
         let extents = &mut self.medium.extents;

@@ -85,6 +85,9 @@ struct Args {
     /// The same for the caches on flash
     #[arg(long, default_value_t = 0.0)]
     flash_percent: f64,
+    /// Keep each disk's log in so many extents on flash. Ten are 1% of a disk of 4 or 8 GiB
+    #[arg(long, value_name = "EXTENTS", default_value_t = 0)]
+    flash_log: u32,
     /// First replace this share of the objects, as fast as the disks allow
     #[arg(long, default_value_t = 0)]
     age_percent: u64,
@@ -342,6 +345,10 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
         },
         ..Layout::plain(args.nodes)
     };
+    layout.keep_logs_on_flash(args.flash_log);
+    // The default is for a node of twelve disks.
+    layout.config.flash_write_bytes_per_second =
+        layout.config.flash_write_bytes_per_second * args.disks as u64 / 12;
     layout.weather.delay = Duration::from_micros(400);
     // Clones are opened just before they are measured.
     layout.store.rotational = args.cloned;

@@ -122,3 +122,26 @@ fn a_commit_of_records_alone_lets_runs_pass_for_longer_but_not_once_it_has_a_put
         assert_eq!(bench.scheduler.may_commit(), commits);
     }
 }
+
+#[test]
+fn short_reads_for_copies_go_with_their_neighbours_and_not_in_the_order_of_their_coming() {
+    let mut bench = Bench::new(POLICIES[0]);
+    let near = [1, 2, 3, 4].map(|nth| nth * 8 * MIB);
+    for offset in near.into_iter().flat_map(|offset| [LOG + offset, offset]) {
+        bench.read(offset, SECTOR, Priority::Background, Activity::Repair);
+    }
+    bench.submit();
+    assert_eq!(bench.starts(), near);
+}
+
+#[test]
+fn the_body_of_a_copy_goes_after_a_clients_and_after_garbage_collection() {
+    let mut bench = Bench::new(POLICIES[0]);
+    let places @ [body, gc, copy] = [3, 2, 1].map(|nth| nth * 8 * MIB);
+    let (data, after) = (Bytes::from(sector(0)), Dependency::NONE);
+    bench.scheduler.write(copy, data, Priority::Background, Activity::Body, after);
+    bench.read(gc, SECTOR, Priority::Background, Activity::Gc);
+    bench.write(body, SECTOR, Priority::Bulk);
+    bench.finish();
+    assert_eq!(bench.starts(), places);
+}
