@@ -48,6 +48,9 @@ def a_survivor_is_behind_in_two_partitions(rig, client, _seconds):
     make_grouped_bucket(rig, client, 1)
     groups = keys_on(rig, (A, B, C), [f"{BUCKET}/group-{n}/key" for n in range(300)])
     first, second, *others = {rig.locate(key)[0]: key for key in groups}.values()
+    harmed = {rig.locate(key)[0] for key in (first, second)}
+    unharmed = [key for key in others if harmed.isdisjoint(rig.place(key)["lanes"])]
+    assert unharmed
     put_all(rig, A, [first, second, *others])
     rig.wait_whole()
     rig.kill(C, cleanly=True)
@@ -57,7 +60,8 @@ def a_survivor_is_behind_in_two_partitions(rig, client, _seconds):
     rig.start(A, B, C)
     for key in others:
         rig.wait_for("a key that missed nothing is read", lambda: client.get(C, key)["outcome"] == "found")
-        rig.wait_for("its group is listed", lambda: client.list(C, key.removesuffix("key"))["outcome"] == "listed")
+    for key in unharmed:
+        rig.wait_for("a folder with no lane there is listed", lambda: client.list(C, key.removesuffix("key"))["outcome"] == "listed")
     read_all(rig, [first, second], rig.nodes)
     rig.wait_for("one partition is accepted", lambda: rig.operate("accept-survivors", "--partition", str(rig.locate(first)[0]), "--yes"))
     rig.wait_for("its key is read", lambda: client.get(C, first, given_up=True)["outcome"] == "found")

@@ -137,9 +137,12 @@ class Rig:
             time.sleep(0.5)
         self.expect("R1", same, that)
 
+    def place(self, key):
+        return json.loads(self.cairn("admin", "--cluster", self.folder / "data", "locate", *key.split("/", 1), "--json").stdout)
+
     def locate(self, key):
         """The key's partition, and the nodes of its disks."""
-        place = json.loads(self.cairn("admin", "--cluster", self.folder / "data", "locate", *key.split("/", 1), "--json").stdout)
+        place = self.place(key)
         return place["partition"], {node for node in self.nodes for replica in place["replicas"] if replica["node"] == self.name(node)}
 
     def name(self, node):

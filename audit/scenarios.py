@@ -179,7 +179,7 @@ def random_on_five(rig, client, seconds):
 
 @scenario(nodes=4, disks=2, profile="hdd")
 def random_on_hard_disks_in_a_grouped_bucket(rig, client, seconds):
-    """The stores put their requests in order, and listings of hot and of write-once folders ask only three disks."""
+    """The stores put their requests in order, and listings of hot and of write-once folders ask only the disks of their lanes."""
     make_grouped_bucket(rig, client, 2)
     random_faults(rig, client, seconds)
 

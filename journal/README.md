@@ -198,6 +198,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Passes over the whole index](passes-over-the-index.md) | Digests are kept in checkpoints, and tombstones are sought in the newest runs. |
 | [One call to each node](one-call-a-node.md) | Listings and DeleteObjects share calls, and a grouped bucket asks only some disks for more. |
 | [Lanes](lanes.md) | A folder of a grouped bucket lies in 16 partitions, so its listing costs the same in any cluster. One bit of the bucket's id says so. |
+| [What a change of the map costs](what-a-change-of-the-map-costs.md) | Catalogs and saved maps are written by their differences, rebuilds start in waves, and hand-overs wait for each other. |
 | [Feature levels](feature-levels.md) | New features wait for a ratified level, and each delta carries a checksum of the map that it leads to. |
 | [Attacking cold starts and upgrades](attacking-cold-starts-and-upgrades.md) | No answer was wrong. A node that missed the end of `--never-restored` still read by it, and is now fenced. |
 | [Trying the upgrade to level 4](trying-the-upgrade-to-level-4.md) | No request failed, there and back. Of 75 outside scripts 73 pass, one has a new runbook, and one was not run. |

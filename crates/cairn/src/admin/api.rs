@@ -580,6 +580,9 @@ pub struct VersionName {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Location {
     pub partition: u32,
+    /// The partitions that a listing of its folder needs, if the bucket groups that.
+    #[serde(default)]
+    pub lanes: Vec<u32>,
     pub replicas: Vec<Replica>,
 }
 

@@ -230,6 +230,7 @@ pub async fn locate(daemon: &Daemon, name: &VersionName) -> Result<Location> {
     );
     let members = key::partition(&map, &key).and_then(|partition| map.members(partition));
     let members = members.context("no partitions are placed yet")?;
+    let lanes = key::lanes(&map, &key).into_iter().flatten().map(|it| it.0).collect();
     let replicas = members.disks.iter().map(async |member| {
         let (node, disk) = (map.node(member.node)?, map.disk(member.disk)?);
         let ask = async {
@@ -252,7 +253,7 @@ pub async fn locate(daemon: &Daemon, name: &VersionName) -> Result<Location> {
         })
     });
     let replicas = futures::future::join_all(replicas).await.into_iter().flatten().collect();
-    Ok(Location { partition: members.partition.0, replicas })
+    Ok(Location { lanes, partition: members.partition.0, replicas })
 }
 
 fn describe(id: VersionId, stat: Option<Stat>) -> String {

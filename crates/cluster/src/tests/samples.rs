@@ -1,6 +1,6 @@
 //! The bytes of what nodes send each other, and of their keys.
 
-use cairn_map::{Change, ClusterId, Map};
+use cairn_map::{Change, ClusterId, Level, Map};
 use cairn_samples::Samples;
 use cairn_store::Block;
 
@@ -22,8 +22,11 @@ fn messages_have_their_recorded_bytes() {
 
 #[test]
 fn keys_have_their_recorded_bytes() {
-    let (mut map, name, access) =
-        (Map::new(ClusterId(1), (2, 3)), "bucket".into(), Default::default());
+    let (mut map, name, access) = (
+        Map::new(ClusterId(1), (2, 3)).starting_at(Level::THIRD),
+        "bucket".into(),
+        Default::default(),
+    );
     map.apply(&[Change::CreateBucket { name, created_ms: 4, grouping_depth: 5, access }]).unwrap();
     let bucket = map.bucket_named("bucket").unwrap();
     let upload = key::upload(bucket, "name", UploadId(6)).unwrap();
