@@ -39,10 +39,15 @@ The review proposed entering each record into the history as a read. The sink do
 
 ## What the simulator found
 
-With the feed forced on, 1,450 fresh seeds of six campaigns had one failure. A batch's put had failed on its way to the member that sweeps its partition. No seal was due there, so no round brought it, and it stayed for ever.
+With the feed forced on, 2,338 fresh seeds of six campaigns had one failure that was its own. A batch's put had failed on its way to the member that sweeps its partition. No seal was due there, so no round brought it, and it stayed for ever.
 No event was lost, as the put had been repeated. Now a batch above the floor has its partition sealed.
 
-The stricter half of the oracle applied to over two fifths of the runs of `cluster`. In no run of any campaign did the operator have to `resync` for a missing value.
+The stricter half of the oracle applied to over two fifths of the runs of `cluster`. The operator ran `resync` for a missing value in one run.
+
+## How soon events come
+
+One client put 1,000 objects in a row into three nodes of `cairn dev`, in an unoptimized build on a busy machine. Their events reached a webhook on loopback 177 ms after the put's answer at the median, 218 ms at p99 and 234 ms at most, and none came twice.
+That is one run. Most of it is waiting on purpose: 100 ms so that the put has reached all members, and up to 50 ms each for the next look at the notes and for a batch to fill.
 
 ## What a second site still needs
 
