@@ -108,5 +108,6 @@ If its first area is only in the cache while recovery rewrites the second, one p
 
 The review had five edges. `SuperblockBeforeFlash` and `CoverBeforeReplayedReset` are new. Without the latter, an opening's first checkpoint can overwrite an extent that only records on flash have emptied.
 
-The random runs found one bug in the store: a scrub that paused in an extent of flash kept it pinned, so the area could not be left. They have extents of 32 KiB, so they could never have shown that
+The random runs found two bugs in the store, both of a scrub that had pinned an extent of flash, so that the area could not be left: once as it paused there, and once as its read did not count as work under way.
+They also found one in their oracle, which asked the disk what it had left and was answered from a superblock that was only in the cache. They have extents of 32 KiB, so they could never have shown that
 recovery gives up after 32 MiB without a batch, and would miss a skip on a 16 TB disk. That has a test with extents of 128 MiB.

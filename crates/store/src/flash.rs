@@ -1,21 +1,10 @@
-//! What a disk records of its flash area, in the superblock and in the area's own label.
-//!
-//! ```text
-//! label area | extent | extent | ... | label area
-//! ```
-//!
-//! The label is written like the superblock, and just before it: twice in each area, and one area
-//! after the other. It names its checkpoint. So recovery can tell flash that has gone back, or
-//! that is ahead of a platter which has, from the flash that belongs to the superblock.
+//! What the superblock records of a disk's flash area.
 
-use bytes::Bytes;
 use cairn_disk::FLASH_OFFSET;
 use serde::{Deserialize, Serialize};
 
+use crate::Geometry;
 use crate::geometry::{AREA_BYTES, COPY_BYTES, LEAST_FLASH_EXTENTS, MOST_FLASH_EXTENTS};
-use crate::{Geometry, Label, codec, superblock};
-
-pub const MAGIC: [u8; 8] = *b"CairnLog";
 
 /// A flash area that a disk has taken.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,28 +47,5 @@ impl FlashState {
             && self
                 .area
                 .is_none_or(|it| (LEAST_FLASH_EXTENTS..=self.numbered).contains(&it.extents))
-    }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AreaLabel {
-    pub disk: Label,
-    pub area: Area,
-    /// That of the superblock which follows it.
-    pub generation: u64,
-    /// That of the log at this checkpoint. Two openings may try for the same generation.
-    pub salt: u64,
-}
-
-impl AreaLabel {
-    /// The contents of a label area.
-    pub fn encode_area(&self) -> Bytes {
-        superblock::sealed_area(MAGIC, superblock::FLASH_FORMAT, &codec::encode(self))
-    }
-
-    /// Decodes one copy, if it is intact.
-    pub fn decode(copy: &[u8]) -> Option<Self> {
-        let (format, mut contents) = superblock::unseal(MAGIC, copy)?;
-        codec::take(&mut contents).filter(|_| format == superblock::FLASH_FORMAT)
     }
 }

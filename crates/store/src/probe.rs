@@ -13,7 +13,7 @@ use futures::channel::mpsc;
 
 use crate::block::checksum;
 use crate::geometry::COPY_BYTES;
-use crate::{OpenError, superblock};
+use crate::{OpenError, flash_label};
 
 /// How often anything is read before it is given up as damaged. Errors and flipped bits can pass.
 pub const ATTEMPTS: u8 = 3;
@@ -111,7 +111,7 @@ impl<'a> Probe<'a> {
     async fn control_at(&mut self, offset: u64) -> Result<(), OpenError> {
         for _ in 0..MOST_READINGS {
             let copy = self.read(offset, COPY_BYTES).await;
-            if copy.is_ok_and(|it| superblock::is_control(&it)) {
+            if copy.is_ok_and(|it| flash_label::is_control(&it)) {
                 return Ok(());
             }
         }

@@ -18,7 +18,7 @@ fn records_on_disk_have_their_recorded_bytes() {
         .of::<Entry>()
         .of::<crate::summary::Change>()
         .of::<crate::flash::FlashState>()
-        .of::<crate::flash::AreaLabel>()
+        .of::<crate::flash_label::AreaLabel>()
         .with("the start of a superblock", &superblock::area_with(b"contents")[..20])
         .with("the start of a signpost", &superblock::signpost(1 << 30)[..24])
         .check("store");

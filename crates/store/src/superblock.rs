@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::checksum;
 use crate::entry::Tally;
 use crate::extent::Usage;
-use crate::flash::{self, AreaLabel, FlashState};
+use crate::flash::FlashState;
 use crate::geometry::{AREA_BYTES, COPY_BYTES, SIGNPOST_OFFSET};
 use crate::index::Mirrored;
 use crate::log::Position;
@@ -57,16 +57,6 @@ pub fn superblock_offsets(device_bytes: u64) -> [u64; 4] {
 /// Whether `sector` is the first of some superblock.
 pub fn is_start(sector: &[u8]) -> bool {
     sector.starts_with(&MAGIC)
-}
-
-/// Whether a control read has brought a superblock or the label of a flash area, intact or not.
-pub fn is_control(sector: &[u8]) -> bool {
-    is_start(sector) || sector.starts_with(&flash::MAGIC)
-}
-
-/// Whether that is intact.
-pub fn is_sound_control(copy: &[u8]) -> bool {
-    Superblock::decode(copy).is_ok() || AreaLabel::decode(copy).is_some()
 }
 
 /// Where the signposts of a disk lie on a device. The last is there only if it is beyond the disk.

@@ -4,7 +4,8 @@ use bytes::Bytes;
 
 use crate::OpenError;
 use crate::extent::{Extents, Role};
-use crate::flash::{Area, AreaLabel};
+use crate::flash::Area;
+use crate::flash_label::AreaLabel;
 use crate::geometry::COPY_BYTES;
 use crate::log::Position;
 use crate::place::Place;

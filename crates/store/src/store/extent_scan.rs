@@ -17,9 +17,10 @@ use super::{Reading, Store};
 use crate::chunk::{Chunk, Sectors};
 use crate::entry::Entry;
 use crate::extent::Role;
+use crate::flash_label::is_sound_control;
 use crate::place::{ExtentId, Place};
 use crate::probe::{ATTEMPTS, MOST_READINGS};
-use crate::superblock::{self, Superblock};
+use crate::superblock::Superblock;
 use crate::tuning::{REVERSE_INDEX_SHARE, reverse_index_entries};
 use crate::{Edge, Key};
 
@@ -219,8 +220,7 @@ impl Store {
             (Target::Block(nth), None) => !stretch[nth].take_block(sectors, &geometry),
             (_, Some(_)) if purpose == Purpose::Scrub => sectors.is_none(),
             (_, Some(copy)) => {
-                let has_verified =
-                    sectors.is_some_and(|it| superblock::is_sound_control(&it.bytes));
+                let has_verified = sectors.is_some_and(|it| is_sound_control(&it.bytes));
                 let is_over = has_verified || (has_answered && copy + 1 == Superblock::COPIES);
                 if let (true, Target::Block(nth)) = (is_over, target) {
                     stretch[nth].take_control(has_verified.then_some(copy));
