@@ -236,6 +236,23 @@ fn a_disk_that_misses_its_flash_hands_over_its_platter_before_survivors_are_acce
 }
 
 #[test]
+fn a_disk_that_misses_its_flash_names_the_remedy_while_it_cannot_hand_over() {
+    holds_with(in_production, async |stage| {
+        until_on_flash(&stage).await?;
+        stage.machine(A).stop().await;
+        stage.machine(A).start();
+        until_on_flash(&stage).await?;
+        swap_flash(&stage, A, &Image::default());
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        let _apart = stage.cut(A, [B, C]);
+        stage.machine(A).start();
+        until("it has tried twice", || trace::counted("unwritable-disk-read") > 1).await?;
+        until_missing_flash(&stage, A).await?;
+        stage.add_newcomer().await
+    });
+}
+
+#[test]
 fn flash_that_fails_for_a_while_on_all_three_is_not_given_up_unasked() {
     let counters = holds_with(on_flash, async |stage| {
         until_on_flash(&stage).await?;

@@ -44,6 +44,19 @@ pub enum OpenFailure {
     Lasting(String),
 }
 
+impl OpenFailure {
+    fn reason_mut(&mut self) -> Option<&mut String> {
+        match self {
+            Self::Passing(reason)
+            | Self::NoRegistry(reason)
+            | Self::Unreadable(reason)
+            | Self::MayBeReadAgain(reason)
+            | Self::Lasting(reason) => Some(reason),
+            Self::Kept(_) => None,
+        }
+    }
+}
+
 impl From<Error> for OpenFailure {
     fn from(error: Error) -> Self {
         Self::Unreadable(error.to_string())
@@ -156,8 +169,14 @@ impl<'a> DiskOpener<'a> {
 
     pub async fn attempt(&mut self) -> Result<ReadyDisk, OpenFailure> {
         let mut outcome = self.examine().await;
-        if matches!(outcome, Err(OpenFailure::Unreadable(_))) {
-            outcome = Box::pin(self.hand_over_if_unwritable()).await.and(outcome);
+        if let Err(OpenFailure::Unreadable(why)) = &outcome
+            && let Err(mut failure) = Box::pin(self.hand_over_if_unwritable()).await
+        {
+            // The hand-over may wait for this very disk, so its remedy must stay in view.
+            if let Some(reason) = failure.reason_mut().filter(|_| self.misses_flash) {
+                *reason = format!("{why}; meanwhile {reason}");
+            }
+            outcome = Err(failure);
         }
         if outcome.is_err() {
             // Its drive can then be unmounted, and another copy of the disk can open the area.
@@ -239,8 +258,7 @@ impl<'a> DiskOpener<'a> {
                 OpenError::Flash(_) => {
                     tracing::debug!(path = "flash-missed");
                     return Err(OpenFailure::Unreadable(format!(
-                        "{error}; put that flash back, or if it is gone for good, run `cairn admin \
-                         give-up-flash {}`",
+                        "{error}: if it is gone for good, run `cairn admin give-up-flash {}`",
                         self.host.name
                     )));
                 }
