@@ -46,3 +46,9 @@ The same two steps, leave and take over, serve for a new size and for a file tha
 ## In the simulator
 
 A drive is its platter and its flash together, and an autopsy opens it as one that may lose its flash. So lost flash is a drive that went back, and the oracle has no new excuse.
+
+## What went wrong
+
+- **A hand-over hid the remedy.** While a closed disk handed over, its state said only that. `give-up-flash` finds disks by their state, so it found none, and a hand-over that needed that very disk never ended. Some 640 runs with flash missed it, and the hunt met it three times in half an hour. The state now has both. Commands that go by the words of a state stay brittle.
+- **A full rebuild is slow in the scene.** With flash, on disks of 96 tiny extents that were 92% full, the last two to four partitions took 6 to 30 simulated seconds more than the rest, on four seeds. Every rebuild ended. The cause was not found, and that scene is too slow to be among the tests yet.
+- **The test of 20,000 unflushed writes took from 38 to 164 s** on a busy machine. I took that for a hang. Recovery writes each batch that nothing confirms again, one flush at a time, as it does without flash.
