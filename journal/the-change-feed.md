@@ -39,10 +39,10 @@ The review proposed entering each record into the history as a read. The sink do
 
 ## What the simulator found
 
-With the feed forced on, 2,338 fresh seeds of six campaigns had one failure that was its own. A batch's put had failed on its way to the member that sweeps its partition. No seal was due there, so no round brought it, and it stayed for ever.
+With the feed forced on, 2,858 fresh seeds of six campaigns had one failure that was its own. A batch's put had failed on its way to the member that sweeps its partition. No seal was due there, so no round brought it, and it stayed for ever.
 No event was lost, as the put had been repeated. Now a batch above the floor has its partition sealed.
 
-The stricter half of the oracle applied to over two fifths of the runs of `cluster`. The operator ran `resync` for a missing value in one run.
+The stricter half of the oracle applied to over two fifths of the runs of `cluster`. The operator ran `resync` for a missing value in two runs.
 
 ## How soon events come
 
