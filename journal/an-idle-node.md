@@ -16,11 +16,12 @@ A profile showed no hot spot. A node of 12 disks woke 150 times a second, and a 
 
 ## Measured
 
-`tools/lose_a_rack.py --rate 0`, one run each, on four cores of a machine whose host took half of its time. **Both builds were made without link-time optimization,** at level 2. The changes were not timed singly.
+`tools/lose_a_rack.py --rate 0`, one run each, on four cores of a machine whose host took half of its time. **Both builds were made without link-time optimization,** at level 2. The changes were not timed singly, and only the last row's runs were back to back.
 
 | | Commit 13063706 | After |
 |---|--:|--:|
 | Calls a second for each node | 38, by the review | 4.0 to 4.2 |
+| Calls for 15 checks of readiness, among 12 simulated nodes | 630 | at most 60 |
 | Wakings a second, 24 nodes of 12 disks | 151 | 54 |
 | ms a second, 12 nodes of 12 disks | 8.3 | 3.6 |
 | 24 nodes of 12 disks | 10.0 | 3.9 |

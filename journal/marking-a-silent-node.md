@@ -19,10 +19,13 @@ Each write to a partition that could not be spared proposed it again, and read e
 | 12 real nodes of 12 disks lose a rack of three, at 200 requests a second: deltas in the first 6 s | 329 | 8 |
 | The same: calls to etcd, and MB out of it | 965, 1.90 | 279, 0.07 |
 | The same: the longest request, in ms | 1,967 | 553 |
+| Three simulated nodes of 12 disks, one cut off: deltas for 200 puts | 147 | under 10 |
 | Simulated hard disks, 4 nodes of 2, one killed: waits for a mark | 44 | 4 |
 | The same: the p99 of puts in the worst second, in ms | 1,000 to 1,700 | 303 |
 
 The real runs are of `tools/lose_a_rack.py` on four shared cores, and "before" is commit 13063706, whose leak of watches adds to its bytes. The simulated "before" was taken by the tester of the elevator, on fuller and busier disks too.
+
+**A miss:** in that "after" run, with the machine at a load of 65, giving the rack up failed 55 of 3,946 requests. "Before" had a quieter machine, and failed none. The cause was not found, and the run was not repeated.
 
 **It costs** a round on each disk of a node that stalls for 0.3 s, and none of them can answer alone until that ends. Nodes of one disk gain nothing.
 
@@ -43,8 +46,8 @@ Among over 16 nodes, both are now left to the first three nodes that are up, in 
 
 | 24 simulated nodes, all asking at once | Before | After |
 |---|--:|--:|
-| Probes, with the checker late | 23 for each node | at most 144 in all |
-| `SyncCatalog` after a start of all | 23 for each node | at most 72 in all |
+| Probes, with the checker late | 552 | at most 144 |
+| `SyncCatalog` after a start of all | 552 | at most 72 |
 
 To let a vouched registry stand in for the majority at every start would need no message. It was not built, as a false `trust-registry` would then let revoked keys in on nodes that could have known better.
 **It costs** lone reads up to 1.2 s while the first two deputies are dead and not yet known to be, and fails them while all three hang.
