@@ -222,6 +222,7 @@ impl Conformance {
                     // A crash can tear the other.
                     || damage.hit_labels(self.flash.bytes) > 0
             });
+        let had_gone_back = self.flash.must_report != Some(false);
         match (self.flash.must_report.replace(opened.gone_back), opened.gone_back) {
             (Some(true), false) if !oracle.faults(|damage| damage.has_lost_superblocks()) => {
                 return Err(Violation(format!(
@@ -234,7 +235,10 @@ impl Conformance {
             _ => {}
         }
         match struck {
-            Some(_) if opened.gone_back => {}
+            // A disk that is yet to forget an earlier loss says so whether or not it has seen this one.
+            Some(Struck { may_pass_unseen }) if opened.gone_back => {
+                self.flash.may_have_gap |= may_pass_unseen && had_gone_back;
+            }
             Some(Struck { may_pass_unseen: true }) => {
                 self.flash.may_have_gap = true;
                 oracle.counters.hit("flash areas rolled back unseen");
