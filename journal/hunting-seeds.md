@@ -40,6 +40,23 @@ The second row is one pair of runs on an overloaded machine, and the plain build
 | With level 4 and the safe defaults, a4877b1b to c997ac66 | 12,775 | 23,600 | 9,034 | 1,887 | 1,030 | 901 | 840 | 1 of `lifecycle` |
 | With the new rules of time, buckets and drives, 98ba1b0c to 3dda0ea3 | 17,781 | 32,843 | 10,780 | 2,127 | 1,869 | 1,711 | 1,043 | None |
 | A run of CI, d3cd18b6 | 16,972 | | 96,000 | | | | | 1 of `cluster`, [the oracle's](bugs/the-oracle-wants-a-lapsed-version-kept.md) |
+| Before the log on flash, a9ee660b to 14b00258 | 22,130 | 40,482 | 14,983 | 4,781 | 1,848 | 1,626 | 1,565 | 1 of `cluster` and 1 of `lifecycle`, both the simulator's |
+| While the log on flash, lanes, new births and the feed came in, 2881271f to e8779ab8 | 15,925 | 22,390 | 16,427 | 3,014 | 1,525 | 1,247 | 1,323 | 10 of `cluster`, 7 biased, 6 of `store`, 3 of `swarm` |
 
-Of the two in `cluster`, one was a loss: a beaten claim was finished in a doubt. The other was an error. In `lifecycle` the checker did not finish a history that is right.
+Of the first two in `cluster`, one was a loss: a beaten claim was finished in a doubt. The other was an error. In `lifecycle` the checker did not finish a history that is right.
 [The journal of bugs](bugs/README.md) has each. These counts are too small to show one in 400,000.
+
+## What a day of new mechanisms cost
+
+The rate in `cluster` went from 1 in 22,000 to 1 in 1,600 within an hour. Few causes made most of that.
+
+| Cause | Whose | First seen after |
+|---|---|---|
+| [A put's new birth passed for a put that had overtaken its tags](bugs/a-put-that-was-sent-again-looks-failed.md) | Cairn's: a wrong answer | Under 2,300 runs of `cluster` |
+| A disk that missed its flash stopped naming the remedy once it began to hand over | Cairn's: stuck | About 3,400 biased runs |
+| A scrub's read kept a disk from leaving its flash | Cairn's: an error | About 8,000 runs of `store` |
+| [A rotten version cannot be deleted beneath a failed write](bugs/a-rotten-version-beneath-a-failed-write.md) | Cairn's, older, and open | `swarm` |
+| Two ways of losing flash, the new birth, and a late hand-over | The simulator's | |
+
+Each change had passed some hundreds of fresh seeds first. That finds what fails once in a hundred, and CI refuses what fails once in 40,000. So a mechanism needs its hours in the hunt before the run that judges it.
+A stuck run was reported in four different words for one cause, since the finale names only the first trouble. Look at the last state of each drive before tracing.
