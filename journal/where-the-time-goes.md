@@ -1,0 +1,58 @@
+# Where the time goes on full hard disks
+
+**The question.** Before and after each large change, what limits the main job: `archive` on full hard disks, through a node's death?
+
+**The size.** Lanternfold has 1,800 disks of 16 TB. These runs have three disks of 8 GiB, or eight of 4 GiB for a death, as that is what one machine's memory holds for four clusters at once.
+No real hard disk was at hand, and separate machines have none either, so more machines would not have answered this. The disks are [modelled block devices](../tools/platter/README.md) under real processes.
+
+**The method.** `cargo xtask bench platter --age-turnovers 2 --settle-seconds 20 --seconds 45`, on an idle machine of 32 cores, with eight for each cluster. Old and new took turns, three runs each, with new data.
+Disks were 85% full, or 74% before a death, with the write cache off, scrub running, and memory caches of 2%. Flash is a file in memory, so its flushes cost nothing. No answer was wrong.
+A range is over the three runs. A pair is the p99 of a get's first byte and of a small put, in ms, and the limits are 50/100.
+
+## The limit
+
+A disk moves 193 MB/s and takes 10 ms to reach a place. Each 100 operations write three copies of 3.6 MB, which takes 55 ms, and their gets take 213 ms at the hit rates of the simulator. Scrub takes 40 ms a second.
+So a disk that never moved a byte twice, and never sought for a write, could serve **358 a second**. The review of commit 13063706 counted 270 with the garbage collection that a fill of 85% needs, and 215 with the seeks for commits too.
+
+## Before and after the elevator and the log on flash
+
+"Before" is commit 14b00258. "After" adds the first drafts of the elevator and of [the log on flash](the-log-on-flash.md). The rows without flash show the elevator alone.
+In the rows with flash, both builds have 1% of the disk's size: before as a cache, and after as the log.
+
+| Operations a second a disk | | Typical get/put | p99 | Failed | Disk: seek + turn + transfer, ms a second | Disk idle | Processor, ms a second |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 142, no flash | Before | 0.9/57 | 36-38/92-93 | 0 | 332 + 241 + 259 | 17% | 211 |
+| | After | 1.0/58 | 35-38/90-92 | 0 | 294 + 227 + 252 | 23% | 216 |
+| 180, no flash | Before | 0.9/63 | **50-74/123-219** | 0 | 384 + 272 + 302 | 4% | 260 |
+| | After | 0.9/60 | 39-42/92-96 | 0 | 330 + 254 + 287 | 13% | 254 |
+| 220, flash | Before | 0.8/68 | **50/121 at best** | 393, 0, 0 | 390 + 250 + 329 | 3% | 298 |
+| | After | 0.9/2.1 | 40-44/12-13 | 0 | 298 + 228 + 357 | 12% | 370 |
+| 240, flash | Before | 0.8/70 | **over 1% failed** | 1,527, 2,179, 1,125 | 396 + 250 + 331 | 2% | 323 |
+| | After | 0.8/1.9 | 41-45/11-12 | 0 | 307 + 243 + 378 | 7% | 381 |
+| 70, flash, even, 32 KiB to 1 MiB | Before | 33/121 | **over 1% failed** | 591, 606, 618 | 449 + 253 + 287 | 1% | 168 |
+| | After | 24/4.4 | **61-64/471-1,557** | 0 | 411 + 253 + 314 | 2% | 189 |
+| 85, the same | Before | 36/182 | **over 1% failed** | about 2,800 | 473 + 265 + 257 | 0% | 185 |
+| | After | 27/1,114 | **over 1% failed** | about 2,900 | 475 + 279 + 231 | 1% | 183 |
+
+Times are means of the three runs, and the typical request is their median. A node's sending is part of its processor time, as it is over loopback: at 240 it passes on about 17 MB of puts a second, by arithmetic.
+
+**The disks are the limit in every row.** A node computes for under 0.4 of a core, and otherwise waits for its disk, or without flash for the next commit, which is the 57 ms of a typical put.
+At 240 the log on flash is at 89% of the 270, and 67% of the 358. Transfer is now the largest part: the disk moves 78 MB/s where clients put 26 for each disk, counting all copies.
+
+**The last rows are the worst gap.** Every get seeks, and garbage collection moves 1.5 bytes for each byte put. It does not keep up: free room falls from 2% to 0.7%, and then puts wait for it.
+
+## A node dies, at 142 with no flash
+
+The node is killed, and given up 30 s later. The load goes on for 120 s more.
+
+| | Before | After |
+|---|--:|--:|
+| Failed | 28, 0, 0 | 0 |
+| The first 30 s | 39-47/**104-142** | 38-40/**101-205** |
+| The worst 30 s of the rebuild | **67-78/123-131** | 43-46/96-**104** |
+| Disk while the node is dead, ms a second | 386 + 265 + 236 | 349 + 248 + 230 |
+| Disk in the rebuild | 420 + 283 + 273 | 389 + 285 + 280 |
+| Half, 90% and all of the survivors had their copies | none within 120 s | none within 120 s |
+
+**The limit of the rebuild** is to read and write the dead disk's 3.2 GB once on seven others: 5 s if they were idle, and 28 s in the 17% of their time that clients leave.
+There is no tail to speak of: all seven were still copying at the end, each with its disk 95% busy. So the cure is less work for each byte copied, and not to spread it.
