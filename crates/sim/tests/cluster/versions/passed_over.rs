@@ -228,3 +228,47 @@ fn a_failed_put_stays_hidden_if_it_is_handed_over_after_the_only_copy_of_the_cla
 fn known_issue_a_failed_put_appears_if_it_is_handed_over_before_the_only_copy_of_the_claim() {
     holds_once_enabled(async |stage| hand_over_from_two_forgotten_disks(stage, false).await);
 }
+
+/// A claim's coordinator dies, and a put then fails with one copy. The claim is finished in a later epoch
+/// by one who does not look for failed puts, and only then is the put read.
+#[test]
+#[should_panic(expected = "all say: a put that was read is lost")]
+fn known_issue_a_put_that_was_read_looks_failed_if_a_dead_claim_was_finished_beside_it() {
+    holds_with(with_versions, async |stage| {
+        let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        let commit = format!("Commit {{ key: {:?}", stage.store_key(KEY)).leak();
+        let unsent = stage.hold(READER, [A, B, C], commit);
+        let claim = stage.client(READER).put_if(KEY, 300, stage.unchanged().await);
+        stage.until_caught(&unsent, 3).await?;
+        let (old, partial) = (version_at(&stage, A), stage.hold(WRITER, [B, C], "Commit"));
+        let put = stage.client(WRITER).put(KEY, 200);
+        until("A has the put", || version_at(&stage, A) > old).await?;
+        let away = stage.isolate(A);
+        [READER, WRITER].into_iter().for_each(|it| stage.restart(it));
+        assert!(claim.await.is_err() && put.await.is_err());
+        drop((unsent, partial));
+        until("the reader runs", || stage.machine(READER).host().is_some()).await?;
+        stage.fence().await;
+        until("the claim is finished", || [B, C].iter().all(|&it| version_at(&stage, it) > old))
+            .await?;
+        drop(away);
+        sleep(ms(500)).await;
+        let without_c = stage.cut(WRITER, [C]);
+        let read = stage.client(WRITER).get(KEY).await.expect("two members are well");
+        assert_eq!(read.map(|it| it.size_bytes), Some(200));
+        let with = stage.snapshot(A);
+        stage.client(WRITER).put("another", 100).await.expect("two members are well");
+        stage.let_reports_pass().await;
+        stage.wipe(B);
+        stage.bring_back(A, with);
+        drop(without_c);
+        no_rounds.into_iter().for_each(|it| it.release());
+        sleep(ms(15_000)).await;
+        stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+        stage.until_whole().await?;
+        match stage.current().await == Ok(read) {
+            true => Ok(()),
+            false => Err(Violation("a put that was read is lost".into())),
+        }
+    });
+}
