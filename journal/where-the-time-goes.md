@@ -16,7 +16,7 @@ So a disk that never moved a byte twice, and never sought for a write, could ser
 
 ## Before and after the elevator and the log on flash
 
-"Before" is commit 14b00258. "After" adds the first drafts of the elevator and of [the log on flash](the-log-on-flash.md). The rows without flash show the elevator alone.
+"Before" is commit 14b00258. "After" adds the first drafts of [the elevator](the-nearest-long-run.md) and of [the log on flash](the-log-on-flash.md). The rows without flash show the elevator alone.
 In the rows with flash, both builds have 1% of the disk's size: before as a cache, and after as the log.
 
 | Operations a second a disk | | Typical get/put | p99 | Failed | Disk: seek + turn + transfer, ms a second | Disk idle | Processor, ms a second |
