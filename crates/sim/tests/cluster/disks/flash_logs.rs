@@ -350,3 +350,20 @@ fn no_disk_takes_its_flash_until_the_level_is_raised_and_then_each_does_with_no_
         stage.put().await
     });
 }
+
+/// Reads that fail prove nothing, so the disk waits. The finale's operator does what `status` says.
+#[test]
+fn a_disk_whose_flash_cannot_be_read_serves_again_once_that_is_replaced_and_given_up() {
+    let counters = holds_with(on_flash, async |stage| {
+        until_on_flash(&stage).await?;
+        stage.put().await?;
+        stage.machine(A).crash(Crash::Power);
+        let (flash, sector) = (drive(&stage, A), stage.layout.geometry.sector_bytes as usize);
+        let mut disk = flash.disk();
+        (0..stage.layout.flash_log_bytes)
+            .step_by(sector)
+            .for_each(|at| disk.spoil_sector(FLASH_OFFSET + at));
+        Ok(())
+    });
+    assert!(counters.get("an operator had to replace a flash drive") > 0, "{counters}");
+}
