@@ -199,13 +199,8 @@ impl Host {
             released.retain(|(key, _)| {
                 table.partition_of(key).is_some_and(|id| vouched_for.contains(&id))
             });
-            loop {
-                let page = Vec::from_iter(released.drain(..released.len().min(PAGE_ENTRIES)));
-                self.drop_page(disk, &map, std::mem::take(&mut needless), page).await?;
-                if released.is_empty() {
-                    break;
-                }
-            }
+            // All at once, as nothing else may be awaited after the recheck.
+            self.drop_entries(disk, &map, needless, released).await?;
             from = next;
             if from.is_none() && newest.is_some() {
                 (from, newest) = (Some(Key::new()), newest.map(|it| it * GROWTH).filter(is_a_part));
@@ -234,7 +229,7 @@ impl Host {
     }
 
     /// Drops entries that were found under `map` to be `needless`, or were `released` by the members.
-    async fn drop_page(
+    async fn drop_entries(
         &self,
         disk: &ServingDisk,
         map: &Map,
