@@ -49,7 +49,9 @@ This was first listed as something that no design can prevent. A model that wrot
 
 That needs a record of acceptances, and of which one a version follows. It was not built. The same early dates also [do harm with no acceptance](bugs/paused-machines-end-a-lock.md).
 
-### A second proof, which nobody else has checked
+### A second proof, which does not hold
+
+[A second reader](reading-the-checks-of-the-flash-log.md) found that its last step is wrong: leaps could be withheld only from what was written between an outage and the next acceptance.
 
 That record would not close the bug, since the clocks can be put right while the nodes are off. A version gets a day's default retention in each of two runs:
 

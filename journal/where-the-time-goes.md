@@ -56,3 +56,48 @@ The node is killed, and given up 30 s later. The load goes on for 120 s more.
 
 **The limit of the rebuild** is to read and write the dead disk's 3.2 GB once on seven others: 5 s if they were idle, and 28 s in the 17% of their time that clients leave.
 There is no tail to speak of: all seven were still copying at the end, each with its disk 95% busy. So the cure is less work for each byte copied, and not to spread it.
+
+## With the cache, and after the first tuning
+
+The same method, with runs of 60 s. All have the log on flash. "Before" is commit 1807561c, in which objects of medium size leave flash for small extents. "After" adds the first form of a3906738, which ranks copies below clients and sheds earlier.
+The host delayed the third run of "after" by 270 processor seconds, against 4 to 82 in the others, and that run has its worst steady figures.
+
+| Operations a second a disk | | Typical get/put | p99 | Failed | Disk: seek + turn + transfer | Disk idle | Processor |
+|---|---|--:|--:|--:|--:|--:|--:|
+| 284, cache of 8% | Before | 0.8/1.9 | 34-36/10-13 | 0 | 245 + 180 + 368 | 21% | 448 |
+| | After | 0.9/2.0 | 33-40/11-26 | 0 | 242 + 176 + 360 | 22% | 481 |
+| 210, cache, even | Before | 1.0/1.9 | 40-43/10-11 | 0 | 289 + 207 + 340 | 16% | 365 |
+| | After | 1.1/2.0 | 42-48/11-23 | 0 | 289 + 209 + 345 | 16% | 406 |
+| 70, even, 32 KiB to 1 MiB | Before | 19/3.5 | 46-**52**/11 | 0 | 390 + 284 + 234 | 9% | 178 |
+| | After | 19/3.5 | 45-49.9/11-16 | 0 | 373 + 273 + 222 | 13% | 180 |
+| 85, the same | Before | 21/3.8 | **54-55**/9-11, or failing | 1,587, 0, 0 | 435 + 303 + 238 | 2% | 212 |
+| | After | 22/3.7 | **54-60**/11-47 | 0 | 419 + 307 + 246 | 3% | 223 |
+
+At 284 the disk is idle for a fifth of its time, so the limit is higher, and was not sought. The review's ceiling for that row is 370, and for the next 270.
+Puts over 1 MiB had a p99 of 0.3 to 0.7 s in those two rows, and once 1.07 s. Small extents for medium objects cut the bytes moved for each byte put from 1.5 to 0.6, and free room is now steady at 70.
+What is left at 85 is seeks: 90 reads a second, of which 60 are gets.
+
+| A node dies at 190, and the load goes on for 180 s of its rebuild | Before | After |
+|---|--:|--:|
+| The first 30 s | 39-44/11-19 | 38-46/13-42 |
+| Failed, in the rebuild | **349, 2,786, 3,900** | **190, 5,139, 2,904** |
+| MB copied, of 3,200 | 1,977, 1,424, 1,463 | 2,988, 2,762, 2,617 |
+| Free room | From 8% to 3.2-4.2 | From 8% to 4.2-4.6 |
+| Disk while the node is dead | 364 + 250 + 275 | 355 + 244 + 256 |
+| Disk in the first 30 s of the rebuild | 373 + 278 + 304 | 367 + 281 + 298 |
+| Half, 90% and all of the survivors had their copies | none within 180 s | none within 180 s |
+
+**This is what stands in the way.** Ranking copies lower nearly doubled what is copied, and did not end the failures. The disks are 95% busy, and their free room halves. The report did not keep the failures' causes; in simulation they are puts that are shed.
+Seven survivors each take 14% more gets and 14% more data, which Lanternfold's 1,788 would not. So the next runs should have more disks, and pace copies by free room.
+
+**A wrong guess.** I took the ageing to need minutes, and planned for few runs. It takes under a minute, and six runs of four clusters take half an hour.
+
+## Work that is not in main
+
+Each is whole or nearly so, but had too few seeds. The commits are in the history, merged with none of their changes.
+
+| Commit | What |
+|---|---|
+| 90e0f337, and the six before it | Three fixes of known issues: paused machines that end a lock, a wrong 304, and with versioning a failed put that covers a conditional one |
+| 91b40917 | Lanes as a choice in `create-bucket`, the console and `cairn import`; `status` names a folder that outgrows them |
+| 3933a379 | The scene of a full disk's rebuild, with the log on flash. It has never run to its end. |

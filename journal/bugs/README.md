@@ -507,3 +507,5 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The oracle takes a voided put for an early expiry](the-oracle-takes-a-void-for-an-expiry.md) | fixed |
 | [The oracle takes a note for the record of a roll-back, though the disk matches it](a-note-that-showed-no-loss.md) | fixed |
 | [A scene counts on its dice to let a disk open](a-scene-counts-on-its-dice-to-open-a-disk.md) | fixed |
+| [A platter that goes back alone is not always noticed](a-platter-goes-back-alone.md) | **open** |
+| [A change of tags leaves the whole object to the flash](tags-leave-an-object-to-the-flash.md) | **open** |

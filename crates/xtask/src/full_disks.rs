@@ -9,14 +9,15 @@ use anyhow::{Result, ensure};
 
 use crate::store::{build_cairn, cores, pinned};
 
-/// Each target for full hard disks, first at the rate that must hold, and then at the one aimed for.
-const TARGETS: [&str; 6] = [
-    "--rate 142,180",
-    "--rate 142,180 --write-cache on",
-    "--rate 200,300 --cache-percent 0.5 --flash-percent 8",
-    "--rate 142,200 --cache-percent 0.5 --flash-percent 8 --load-options=--popularity=uniform",
-    "--rate 142 --cache-percent 0.5 --flash-percent 8 --nodes 12 --disk-gib 4 --kill",
-    "--rate 142 --restart --settle-seconds 120 --surge 360",
+/// Each target for full hard disks: steady, and then through a node's death.
+const TARGETS: [&str; 7] = [
+    "--rate 180",
+    "--rate 240 --flash-log-percent 1",
+    "--rate 284 --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8",
+    "--rate 210 --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8 --load-options=--popularity=uniform",
+    "--rate 70,85 --flash-log-percent 1 --sizes 32KiB..1MiB --load-options=--popularity=uniform",
+    "--rate 142 --nodes 8 --disk-gib 4 --full 74 --kill",
+    "--rate 190 --nodes 8 --disk-gib 4 --full 74 --kill --flash-log-percent 1",
 ];
 
 #[derive(clap::Args)]

@@ -145,8 +145,10 @@ impl Trial<'_> {
         let measured = setting.settle_seconds as usize..usize::MAX;
         let quantile = |timing, share| report.quantile_ms(timing, measured.clone(), share);
         let medians = ["get_first_byte", "small_put", "large_put"].map(|it| quantile(it, 0.5));
-        vec![
-            Verdict::at_most("p99 of larger puts, ms", quantile("large_put", 0.99), 1000.0),
+        // It has no end if the sizes have no such puts.
+        let large = Some(quantile("large_put", 0.99)).filter(|it| it.is_finite());
+        let large = large.map(|it| Verdict::at_most("p99 of larger puts, ms", it, 1000.0));
+        let figures = [
             Verdict::figure("medians of gets, puts, larger puts, ms", series(&medians)),
             Verdict::figure("bytes moved for each byte put", format!("{moved:.2}")),
             Verdict::figure("MB copied between disks", format!("{:.0}", gained_mb("copied_bytes"))),
@@ -156,7 +158,8 @@ impl Trial<'_> {
             ),
             Verdict::figure("% live over them", percents(Setting::percent_live)),
             Verdict::figure("% free over them", percents(Setting::percent_free)),
-        ]
+        ];
+        large.into_iter().chain(figures).collect()
     }
 
     fn surge(&self, rate: usize, usual_rate: usize) -> Result<Vec<Verdict>> {
