@@ -90,7 +90,7 @@ What is left at 85 is seeks: 90 reads a second, of which 60 are gets.
 **This is what stands in the way.** Ranking copies lower nearly doubled what is copied, and did not end the failures. The disks are 95% busy, and their free room halves. The report did not keep the failures' causes; in simulation they are puts that are shed.
 Seven survivors each take 14% more gets and 14% more data, which Lanternfold's 1,788 would not. So the next runs should have more disks, and pace copies by free room.
 
-**A wrong guess.** I took the ageing to need minutes, and planned for few runs. It takes under a minute, and six runs of four clusters take half an hour.
+**A wrong guess.** I took the ageing to need minutes, and planned for few runs. It takes 40 to 90 s, and six runs of four clusters take half an hour.
 
 ## Work that is not in main
 
