@@ -15,6 +15,7 @@
 //!
 //! It must not know about rounds, or about how a target is reached.
 
+mod backlog;
 mod harvest;
 mod outlet;
 mod record;
@@ -33,9 +34,10 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+pub use backlog::Backlog;
 pub use record::{Record, decode_batch};
 pub use resync::{ResyncCursor, Resynced};
-pub use spool::{Backlog, is_spool};
+pub use spool::is_spool;
 pub use tap::Tap;
 
 /// How many quorum reads one node's feed makes at a time.

@@ -17,7 +17,7 @@ use cairn_store::{Appearance, Key, Version};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use crate::spool::Backlog;
+use crate::backlog::Backlog;
 
 /// A disk keeps so many notes that it is to report, and as many that it may come to. Each takes
 /// about 120 bytes and its name.
