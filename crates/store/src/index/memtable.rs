@@ -52,6 +52,11 @@ impl Memtable {
     pub fn bytes(&self) -> u64 {
         self.bytes
     }
+
+    /// The removal of the empty key takes no bytes.
+    pub fn is_empty(&self) -> bool {
+        self.in_order.is_empty()
+    }
 }
 
 /// A memtable's updates, in the order of their keys.

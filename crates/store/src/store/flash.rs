@@ -157,7 +157,7 @@ impl Store {
     pub(super) fn tick_flash(&mut self) {
         let (extents, head) = (&self.medium.extents, self.log.head().extent);
         let has_chunks = extents.is_flash(head) && extents[head].needed_bytes() > 0;
-        let has_news = self.index.memtable.bytes() > 0
+        let has_news = !self.index.memtable.is_empty()
             || !self.log.filled().is_empty()
             || self.checkpoints.is_awaited();
         if self.flash.ticked_head != head || !has_chunks {
