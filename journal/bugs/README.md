@@ -484,6 +484,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The finale cannot remove a revived bucket that has been handed a late version](the-finale-leaves-a-late-version.md) | fixed |
 | [The simulated operator leaves flash that cannot be read](the-operator-leaves-unreadable-flash.md) | fixed |
 | [A removal of no bytes stays on flash](a-removal-of-no-bytes-stays-on-flash.md) | fixed |
+| [The store's oracle hears only the last opening](the-oracle-hears-only-the-last-opening.md) | fixed |
 | [The oracle forgets which member a failed put was waiting for](the-oracle-forgets-who-was-awaited.md) | fixed |
 | [The oracle counts on a drive that its cache masks](the-oracle-counts-on-a-drive-that-its-cache-masks.md) | fixed |
 | [The checker of versions does not finish some histories](a-history-that-the-checker-cannot-finish.md) | fixed |
