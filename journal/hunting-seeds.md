@@ -42,6 +42,7 @@ The second row is one pair of runs on an overloaded machine, and the plain build
 | A run of CI, d3cd18b6 | 16,972 | | 96,000 | | | | | 1 of `cluster`, [the oracle's](bugs/the-oracle-wants-a-lapsed-version-kept.md) |
 | Before the log on flash, a9ee660b to 14b00258 | 22,130 | 40,482 | 14,983 | 4,781 | 1,848 | 1,626 | 1,565 | 1 of `cluster` and 1 of `lifecycle`, both the simulator's |
 | While the log on flash, lanes, new births and the feed came in, 2881271f to e8779ab8 | 15,925 | 22,390 | 16,427 | 3,014 | 1,525 | 1,247 | 1,323 | 10 of `cluster`, 7 biased, 6 of `store`, 3 of `swarm` |
+| With those mended, 72ad61b2 to bd64575e; the biased runs and some others with flash or a feed forced | 8,521 | 2,284 | 70,557 | 781 | | | | 1 biased, 3 of `store` |
 
 Of the first two in `cluster`, one was a loss: a beaten claim was finished in a doubt. The other was an error. In `lifecycle` the checker did not finish a history that is right.
 [The journal of bugs](bugs/README.md) has each. These counts are too small to show one in 400,000.
