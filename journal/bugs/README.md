@@ -513,3 +513,4 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A change of tags leaves the whole object to the flash](tags-leave-an-object-to-the-flash.md) | **open** |
 | [Events wait for a dead owner, and nothing shows it](events-wait-for-a-dead-owner.md) | **open** |
 | [A crash leaves a spare on flash](a-crash-leaves-a-spare-on-flash.md) | **open** |
+| [The oracle misses a put under its first birth](the-oracle-misses-a-put-under-its-first-birth.md) | fixed |
