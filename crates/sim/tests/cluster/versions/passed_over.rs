@@ -3,7 +3,6 @@
 use cairn_cluster::Operation;
 use cairn_disk::Image;
 use cairn_map::registry::State;
-use cairn_map::{Change, Epoch};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Excuse, until};
@@ -13,14 +12,6 @@ use super::*;
 use crate::hand_over::handing_over::version_at;
 use crate::oracle::excuses::undo;
 use crate::oracle::planted_faults::erase;
-
-/// Gives the epoch that it has ended.
-async fn fence(stage: &Stage) -> Epoch {
-    let epoch = stage.map().members(PARTITION).expect("it exists").epoch;
-    let fence = Change::Fence { partition: PARTITION, epoch };
-    stage.machine(READER).perform(async |host| host.node().propose(fence).await.is_ok()).await;
-    epoch
-}
 
 /// A put is fenced off, sent again, and acknowledged by A and C. B misses it. If it `is_overtaken`, a
 /// conditional put comes in between.
@@ -32,7 +23,7 @@ async fn send_a_put_again(stage: &Stage, is_overtaken: bool) -> Result<Value, Vi
     if is_overtaken {
         put_conditionally(stage).await.ok();
     } else {
-        fence(stage).await;
+        stage.fence().await;
     }
     sleep(ms(100)).await;
     stall.release();
@@ -145,14 +136,57 @@ fn a_streamed_put_is_born_anew_where_its_first_commit_has_landed() {
         let put = stage.client(WRITER).put(KEY, 3 * stage.layout.config.window_bytes);
         stage.until_caught(&mark, 1).await?;
         let first = version_at(&stage, A);
-        let epoch = fence(&stage).await;
+        stage.fence().await;
         mark.release();
         let value = put.await.expect("two members have the body");
         for held in [A, B].map(|node| version_at(&stage, node)) {
-            assert!(held.is_same_write(first) && held.born_in() > epoch.0, "{held:?}");
+            assert!(held.is_same_write(first) && held.born_in() > first.born_in(), "{held:?}");
         }
         assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
         Ok(())
+    });
+}
+
+/// A claim's coordinator dies, and a put then fails with one copy. The claim is finished in a later epoch
+/// by one who does not look for failed puts, and only then is the put read.
+#[test]
+#[should_panic(expected = "all say:")]
+fn known_issue_a_put_that_was_read_looks_failed_if_a_dead_claim_was_finished_beside_it() {
+    holds_with(with_versions, async |stage| {
+        let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        let commit = format!("Commit {{ key: {:?}", stage.store_key(KEY)).leak();
+        let unsent = stage.hold(READER, [A, B, C], commit);
+        let claim = stage.client(READER).put_if(KEY, 300, stage.unchanged().await);
+        stage.until_caught(&unsent, 3).await?;
+        let (old, partial) = (version_at(&stage, A), stage.hold(WRITER, [B, C], "Commit"));
+        let put = stage.client(WRITER).put(KEY, 200);
+        until("A has the put", || version_at(&stage, A) > old).await?;
+        let away = stage.isolate(A);
+        [READER, WRITER].into_iter().for_each(|it| stage.restart(it));
+        assert!(claim.await.is_err() && put.await.is_err());
+        drop((unsent, partial));
+        stage.fence().await;
+        until("the claim is finished", || [B, C].iter().all(|&it| version_at(&stage, it) > old))
+            .await?;
+        drop(away);
+        sleep(ms(500)).await;
+        let without_c = stage.cut(WRITER, [C]);
+        let read = stage.client(WRITER).get(KEY).await.expect("two members are well");
+        assert_eq!(read.map(|it| it.size_bytes), Some(200));
+        let with = stage.snapshot(A);
+        stage.client(WRITER).put("another", 100).await.expect("two members are well");
+        stage.let_reports_pass().await;
+        stage.wipe(B);
+        stage.bring_back(A, with);
+        drop(without_c);
+        no_rounds.into_iter().for_each(|it| it.release());
+        sleep(ms(15_000)).await;
+        stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+        stage.until_whole().await?;
+        match stage.current().await == Ok(read) {
+            true => Ok(()),
+            false => Err(Violation("a put that was read is lost".into())),
+        }
     });
 }
 
