@@ -165,6 +165,7 @@ fn known_issue_a_put_that_was_read_looks_failed_if_a_dead_claim_was_finished_bes
         [READER, WRITER].into_iter().for_each(|it| stage.restart(it));
         assert!(claim.await.is_err() && put.await.is_err());
         drop((unsent, partial));
+        until("the reader runs", || stage.machine(READER).host().is_some()).await?;
         stage.fence().await;
         until("the claim is finished", || [B, C].iter().all(|&it| version_at(&stage, it) > old))
             .await?;
