@@ -1,6 +1,6 @@
 # An acknowledged put that was sent again looks failed, and its last copy is dropped
 
-Kind: lost data. Status: fixed. Found by: the author of commit e32367a4, by reading, and staged by a second reader.
+Kind: lost data. Status: partly fixed. Found by: the author of commit e32367a4, by reading, and staged by a second reader.
 
 **How it showed.** In a bucket with no versions, a conditional put fences off a plain one that is under way. The plain one is sent again, and A and C acknowledge it. B misses it. C is wiped, and then
 A is restored to an image that has the put, or the registry is rebuilt. A drops the put, and only the conditional one is left. Nothing had replaced it, so this breaks P1.
@@ -27,3 +27,10 @@ The model now demands that no acknowledged write bears the sign. Without `Rule::
 
 **A bug of the fix.** A change of tags that cannot link its object succeeds if a put has replaced that. It took the object's new birth for such a put, and so acknowledged tags that it had not written.
 A thousand seeds missed that, and a longer hunt found it eight times, as with `cluster` seed 358666688602129 of commit 2881271f. It now asks for another write. `a_new_birth_of_the_object_does_not_pass_for_its_replacement`
+
+## What is left
+
+The sign is true of acknowledged puts, and not yet of all that were read. A claim is born in the epoch in which it is finished, and the sweep finishes one without a search for failed puts.
+So a put with one copy can get the sign, be read afterwards, and then be dropped as above. This was found by reading, and staged. `known_issue_a_put_that_was_read_looks_failed_if_a_dead_claim_was_finished_beside_it`
+
+Whoever finishes another's conditional write in a later epoch would have to search first. That needs every member after a restart, so aborts and plain completions would fail more often, and a restored member would wait for itself. It was not built.

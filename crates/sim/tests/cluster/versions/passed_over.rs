@@ -150,7 +150,7 @@ fn a_streamed_put_is_born_anew_where_its_first_commit_has_landed() {
 /// A claim's coordinator dies, and a put then fails with one copy. The claim is finished in a later epoch
 /// by one who does not look for failed puts, and only then is the put read.
 #[test]
-#[should_panic(expected = "all say:")]
+#[should_panic(expected = "all say: a put that was read is lost")]
 fn known_issue_a_put_that_was_read_looks_failed_if_a_dead_claim_was_finished_beside_it() {
     holds_with(with_versions, async |stage| {
         let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
