@@ -27,7 +27,7 @@ use crate::{ByteRange, Config, Error, Instant, Node};
 /// How many windows are asked for before they are needed.
 const READ_AHEAD: usize = 2;
 /// The same from a disk that seeks, while memory is plentiful. It reads so many with one seek.
-const LONG_READ_AHEAD: usize = 5;
+const LONG_READ_AHEAD: usize = 9;
 /// Memory for bodies is plentiful while less than one part in so many is in use.
 const PLENTY_SHARE: u64 = 4;
 /// A shorter body is not worth a change of source, which wastes what was read ahead.
@@ -160,13 +160,13 @@ impl Body {
     /// Reads further ahead from a hard disk, unless that memory might soon be missed.
     fn reserve_long_runs(&mut self) {
         let (transfers, window_bytes) = (&self.node.transfers, self.node.config.window_bytes);
-        let most = (LONG_READ_AHEAD as u64 + 1) * window_bytes;
+        let most = (cairn_disk::knob!("ahead", LONG_READ_AHEAD) as u64 + 1) * window_bytes;
         if let (Some(source), Some(share)) = (&mut self.source, &mut self.share)
             && source.seeks
             && transfers.used() < transfers.limit() / PLENTY_SHARE
             && share.grow_to(most.min(self.unread.end - self.unread.start))
         {
-            source.most_flights = LONG_READ_AHEAD;
+            source.most_flights = cairn_disk::knob!("ahead", LONG_READ_AHEAD) as usize;
         }
     }
 

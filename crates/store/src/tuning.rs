@@ -122,8 +122,11 @@ pub const SLOW_QUEUE_BYTES: u64 = 1 << 20;
 pub const COMMIT_PERCENT: u32 = 72;
 /// A busy disk that has nothing else to do for the moment commits after so many percent.
 pub const GATHER_PERCENT: u32 = 40;
-/// A first read is held back if it could make a commit so many percent late.
-pub const LATE_PERCENT: u32 = 12;
+/// A first read or an overdue run is held back if it could make a commit so many percent late.
+pub const LATE_PERCENT: u32 = 8;
+/// A commit of records alone, as of deletes, may be so many percent later. It then mostly shares
+/// the seek of the next put.
+pub const RECORDS_GRACE_PERCENT: u32 = 60;
 /// A disk commits at once while its other work, but for scrub, takes less than this of its time,
 /// averaged over about so long.
 pub const LIGHT_LOAD_PERCENT: u32 = 25;
@@ -147,14 +150,37 @@ pub const BACKGROUND_BYTES: u64 = 512 << 10;
 pub const GATHER_BYTES: u64 = 4 << 20;
 /// How far down a queue to look for neighbours, which costs processor time.
 pub const LOOKAHEAD: usize = 256;
-/// For how long each class of long run may be passed over. One that has waited so long goes beside
-/// first bytes, so that has to be rare.
+/// For how long each class of long run may be passed over. One that has waited so long gives way to
+/// only one more commit.
 pub const BODY_DEADLINE: Duration = Duration::from_millis(200);
 pub const BACKGROUND_DEADLINE: Duration = Duration::from_millis(250);
 pub const BULK_DEADLINE: Duration = Duration::from_millis(300);
 pub const GC_DEADLINE: Duration = Duration::from_millis(300);
 pub const SCRUB_DEADLINE: Duration = Duration::from_millis(500);
 pub const LAZY_DEADLINE: Duration = Duration::from_millis(600);
+/// After this much more it is starving, and goes beside first reads. Less lengthens the tails of
+/// gets and small puts. More lets large requests time out in an overload.
+pub const STARVING_AFTER: Duration = Duration::from_millis(600);
+/// The nearest run is looked for among so many of each class's oldest requests.
+pub const CANDIDATES: usize = 48;
+/// Its seek counts this much less for each deadline that it has waited. With more the head travels
+/// further, and with less runs come to starve.
+pub const AGE_BONUS: Duration = Duration::from_millis(10);
+/// It counts this much more if no client waits for it, or if it is of a scrub, and more again if it
+/// is of moves that are still gathering.
+pub const HANDICAP: Duration = Duration::from_millis(6);
+pub const SCRUB_HANDICAP: Duration = Duration::from_millis(16);
+pub const GATHER_HANDICAP: Duration = Duration::from_millis(10);
+/// A read that begins within so many bytes after the last is also spared half a turn of the platters.
+pub const FOLLOWING_BYTES: u64 = 256 << 10;
+pub const FOLLOWING_BONUS: Duration = Duration::from_millis(4);
+/// The head lingers this long after a get's first window, which is a round trip to its coordinator.
+/// The drive reads ahead meanwhile, so that time is lost only if the get has ended.
+pub const LINGER: Duration = Duration::from_micros(2500);
+/// Until a first read has waited this long, the rest of such a get goes first. A get is quoted that
+/// much more for it.
+pub const FIRST_READ_WAIT: Duration = Duration::from_millis(8);
+pub const LONG_GET_WAIT: Duration = Duration::from_millis(15);
 /// On a disk that is short of room, garbage collection's deadlines are so many times shorter. It may
 /// then take about a quarter of a busy disk's time.
 pub const ROOM_URGENCY: u32 = 2;

@@ -38,6 +38,7 @@ struct Move {
     done: usize,
     /// Where the next copies go.
     end: Place,
+    bytes: u32,
     written: Dependency,
 }
 
@@ -149,7 +150,7 @@ impl Store {
             self.gc.ticks_in_doubt = 0;
             self.copy_live_chunks()
         } else if self.gc.awaits_tick
-            || self.gc.moves.len() >= MOVES_IN_FLIGHT
+            || self.has_enough_moves()
             || self.should_gc_pause()
         {
             false
@@ -159,6 +160,15 @@ impl Store {
         } else {
             self.choose_victim()
         }
+    }
+
+    /// A busy hard disk puts off the writes of moves for seconds. If they filled the window, every
+    /// put would wait as long.
+    fn has_enough_moves(&self) -> bool {
+        let (moves, scheduler) = (&self.gc.moves, &self.medium.scheduler);
+        let unwritten = moves.iter().filter(|moved| !scheduler.is_durable(moved.written));
+        let bytes = unwritten.map(|moved| u64::from(moved.bytes));
+        moves.len() >= MOVES_IN_FLIGHT || (self.seeks() && scheduler.is_worth_a_flush(bytes.sum()))
     }
 
     /// Leaves the stretch where it is, until the fault has passed or a repair has replaced the
@@ -220,8 +230,9 @@ impl Store {
         let earlier = self.gc.moves.back().map_or(Dependency::NONE, |moved| moved.written);
         let written = self.medium.scheduler.and(earlier, written);
         self.note_gc(chunks.len());
-        self.gc.moves.push_back(Move { chunks, done: 0, end: start.plus(padded), written });
-        self.gc.head = Some(start.plus(padded));
+        let end = start.plus(padded);
+        self.gc.moves.push_back(Move { chunks, done: 0, end, bytes: padded, written });
+        self.gc.head = Some(end);
         self.stats.moved_bytes += u64::from(bytes);
         true
     }

@@ -1,0 +1,188 @@
+//! Which long run goes next, and when.
+//!
+//! A drive that has nothing else gets the run that is nearest to its head, or one that has waited
+//! much longer. The rest of a large get follows its first window with no seek at all, so the head
+//! *lingers* there until that is asked for, and first reads wait a little for it.
+//!
+//! Only a class that is *starving* goes beside first reads, which it may overtake, or makes a commit
+//! late.
+
+use std::time::Duration;
+
+use cairn_disk::{Activity, knob, knob_ms};
+
+use super::Elevator;
+use super::queue::{Class, Queue, Waiting};
+use crate::tuning::{
+    AGE_BONUS, AWAITED_GAP, BACKGROUND_BYTES, BACKGROUND_DEADLINE, BACKGROUND_RUNS, BODY_DEADLINE,
+    BULK_DEADLINE, CANDIDATES, FIRST_READ_WAIT, FOLLOWING_BONUS, FOLLOWING_BYTES, GATHER_BYTES,
+    GATHER_HANDICAP, GC_DEADLINE, HANDICAP, LATE_PERCENT, LAZY_DEADLINE, LEAST_BODY_GAP,
+    ROOM_URGENCY, SCRUB_DEADLINE, SCRUB_HANDICAP, STARVING_AFTER,
+};
+
+/// The classes of long runs, how long each may be passed over, and what is added to its seeks.
+const CLASSES: [(Class, Duration, Duration); 6] = [
+    (Class::Body, BODY_DEADLINE, Duration::ZERO),
+    (Class::Bulk, BULK_DEADLINE, Duration::ZERO),
+    (Class::Background, BACKGROUND_DEADLINE, HANDICAP),
+    (Class::Gc, GC_DEADLINE, HANDICAP),
+    (Class::Scrub, SCRUB_DEADLINE, SCRUB_HANDICAP),
+    (Class::Lazy, LAZY_DEADLINE, HANDICAP),
+];
+
+/// A long run that could go next.
+#[derive(Clone, Copy)]
+pub struct Choice {
+    pub class: Class,
+    /// The place in that queue of the request that it begins with.
+    pub lead: usize,
+    /// It is more of the get that the head has just read.
+    continues: bool,
+}
+
+impl Choice {
+    fn oldest(class: Class) -> Self {
+        Self { class, lead: 0, continues: false }
+    }
+}
+
+/// A class that is past its deadline.
+#[derive(Clone, Copy)]
+pub struct Overdue {
+    is_starving: bool,
+    late_by: Duration,
+    class: Class,
+}
+
+impl Elevator {
+    /// The run that could go now, if it were not for commits.
+    pub(super) fn next_long_run(&self) -> Option<Choice> {
+        if self.drive.has_long_run() {
+            return None;
+        } else if let Some(oldest) = self.starving() {
+            return self.has_room().then_some(oldest);
+        } else if self.drive.depth() > 0 || self.is_first_read_due() {
+            return None;
+        }
+        let run = self.nearest_run()?;
+        let may_go = match self.has(Class::First) {
+            true => run.continues && !self.is_commit_due(self.run_cost(run)),
+            false => run.continues || !self.lingers,
+        };
+        may_go.then_some(run)
+    }
+
+    /// Whether first reads wait, so that the head can finish what it is at. A completion is then coming.
+    pub(super) fn holds_first_reads(&self) -> bool {
+        (self.drive.has_long_run() || self.is_at_long_get()) && !self.is_first_read_due()
+    }
+
+    /// Whether the later windows of a get are probably about to be asked for.
+    pub(super) fn is_at_long_get(&self) -> bool {
+        self.lingers || self.drive.has_first_window()
+    }
+
+    fn is_first_read_due(&self) -> bool {
+        let wait = knob_ms!("fwait", FIRST_READ_WAIT.as_millis());
+        self.queue(Class::First).since().is_some_and(|since| self.now >= since + wait)
+    }
+
+    /// A run that fits between no two commits would never go, so an overdue one gives way once.
+    /// It may then make a commit a little late, and a starving one however late.
+    pub(super) fn must_not_give_way(&self, run: Choice) -> bool {
+        let nearly_fits =
+            || !self.is_commit_due(self.run_cost(run).saturating_sub(self.of_limit(LATE_PERCENT)));
+        self.gave_way && self.overdue().is_some_and(|it| it.is_starving || nearly_fits())
+    }
+
+    pub(super) fn starving(&self) -> Option<Choice> {
+        self.overdue().filter(|it| it.is_starving).map(|it| Choice::oldest(it.class))
+    }
+
+    /// The class that is furthest past its deadline, of those that are starving if any are.
+    pub(super) fn overdue(&self) -> Option<Overdue> {
+        let judge = |(class, deadline, _)| {
+            let queue = self.queue(class);
+            let (since, urgency) = (queue.since()?, urgency(queue));
+            let starving = knob_ms!("starve", STARVING_AFTER.as_millis());
+            let is_starving = self.now >= since + (deadline + starving) / urgency;
+            let deadline: Duration = deadline / urgency;
+            let gap = match class {
+                // A backlog of bodies gets a growing share, or it would never drain on a busy disk.
+                Class::Body => {
+                    let age = self.now.saturating_sub(since).max(deadline);
+                    AWAITED_GAP.mul_f64(deadline.div_duration_f64(age)).max(LEAST_BODY_GAP)
+                }
+                Class::Bulk => AWAITED_GAP,
+                Class::Background => deadline.max(knob_ms!("copygap", 0)),
+                _ => deadline,
+            };
+            let late_by = self.now.checked_sub((since + deadline).max(queue.served_at + gap))?;
+            Some(Overdue { is_starving, late_by, class })
+        };
+        CLASSES.into_iter().filter_map(judge).max_by_key(|it| (it.is_starving, it.late_by))
+    }
+
+    /// More of the get that the head is at. Or else the run with the shortest seek, plus its class's
+    /// handicap, less a bonus for the time that it has waited.
+    fn nearest_run(&self) -> Option<Choice> {
+        let head = self.drive.last_offset();
+        let rate = |(class, deadline, handicap): (Class, Duration, Duration)| {
+            let queue = self.queue(class);
+            let deadline = deadline / urgency(queue);
+            let is_gathering = class == Class::Lazy
+                && queue.bytes < GATHER_BYTES
+                && queue.waiting.front().is_some_and(|it| it.io.activity == Activity::Gc);
+            let handicap = handicap + if is_gathering { GATHER_HANDICAP } else { Duration::ZERO };
+            let is_copy = class == Class::Background;
+            let handicap = if is_copy { knob_ms!("hcopy", 6) } else { handicap };
+            let leads = queue.leads(if is_copy { 1 } else { CANDIDATES });
+            leads.map(move |(lead, Waiting { span, since, .. })| {
+                let follows = class.reads() && (head..head + FOLLOWING_BYTES).contains(&span.start);
+                let way = match follows {
+                    true => -FOLLOWING_BONUS.as_secs_f64(),
+                    false => self.seek_time(span.start).as_secs_f64(),
+                };
+                let is_copy = is_copy && knob!("copygap", 0) > 0;
+                let since = if is_copy { queue.served_at.max(*since) } else { *since };
+                let deadline = if is_copy { knob_ms!("copygap", 0) } else { deadline };
+                let waited = self.now.saturating_sub(since).div_duration_f64(deadline);
+                let bonus = knob_ms!("near", AGE_BONUS.as_millis());
+                let cost = way + handicap.as_secs_f64() - bonus.as_secs_f64() * waited;
+                (Choice { class, lead, continues: follows && class == Class::Bulk }, cost)
+            })
+        };
+        let rated = CLASSES.into_iter().flat_map(rate);
+        let best = rated.min_by(|a, b| b.0.continues.cmp(&a.0.continues).then(a.1.total_cmp(&b.1)));
+        best.map(|(run, _)| run)
+    }
+
+    /// How many background reads go to the drive together.
+    pub(super) fn background_runs(&self) -> usize {
+        let mut bytes = 0;
+        let reads = self.queue(Class::Background).waiting.iter().take(BACKGROUND_RUNS);
+        let fitting = reads.take_while(|read| {
+            bytes += read.span.end - read.span.start;
+            bytes <= BACKGROUND_BYTES
+        });
+        fitting.count().max(1)
+    }
+
+    /// By how much `run` would put off a commit, with the way back to the log.
+    pub(super) fn run_cost(&self, run: Choice) -> Duration {
+        let (queue, timings) = (self.queue(run.class), &self.drive.timings);
+        if run.class == Class::Background {
+            let reads = queue.waiting.iter().take(self.background_runs());
+            return reads.map(|read| self.drive.cost(&read.span)).sum();
+        }
+        queue.span_from(run.lead).map_or(Duration::ZERO, |span| {
+            (self.drive.cost(&span) + timings.seek(span.end, self.log_offset))
+                .saturating_sub(self.seek_time(self.log_offset))
+        })
+    }
+}
+
+/// How many times shorter than usual the waits of `queue` are.
+fn urgency(queue: &Queue) -> u32 {
+    if queue.makes_room() { ROOM_URGENCY } else { 1 }
+}
