@@ -30,7 +30,7 @@ pub static ZEROS: [u8; MIB as usize] = [0; MIB as usize];
 
 pub struct Load {
     world: Rc<World>,
-    sampler: Sampler,
+    pub sampler: RefCell<Sampler>,
     /// Requests go to the nodes up to this one.
     doors: u32,
     /// The live keys, by popularity.
@@ -72,7 +72,7 @@ impl Load {
     pub fn new(world: Rc<World>, workload: &Workload, doors: u32) -> Self {
         let (ranks, sizes, spare_sizes, displaced, serial, right_of_way, latencies) =
             Default::default();
-        let sampler = workload.sampler();
+        let sampler = workload.sampler().into();
         Self {
             world,
             sampler,
@@ -108,7 +108,7 @@ impl Load {
     pub async fn age(&self, objects: u64, random: &mut Random) {
         let replace = |_| {
             let (key, size_bytes) = (self.next_serial(), self.next_size(random));
-            let rank = self.sampler.displaced_rank(random);
+            let rank = self.sampler.borrow().displaced_rank(random);
             async move {
                 self.put_patiently(key, size_bytes).await;
                 self.take_rank(rank, key, size_bytes);
@@ -129,7 +129,8 @@ impl Load {
             next_arrival(per_second, random).await;
             let (load, mut random) = (self.clone(), Random::from_rng(random));
             executor::spawn(async move {
-                match load.sampler.choice(&mut random) {
+                let choice = load.sampler.borrow().choice(&mut random);
+                match choice {
                     Choice::Get { rank } => load.get(rank).await,
                     Choice::Overwrite { rank } => load.overwrite(rank, &mut random).await,
                     Choice::Turnover if load.displaced.borrow().is_empty() => {
@@ -161,7 +162,7 @@ impl Load {
     fn next_size(&self, random: &mut Random) -> u64 {
         let mut spare = self.spare_sizes.borrow_mut();
         match spare.len() {
-            ..SPARE_SIZES => self.sampler.size_bytes(random),
+            ..SPARE_SIZES => self.sampler.borrow().size_bytes(random),
             len => spare.swap_remove(random.random_range(0..len)),
         }
     }
@@ -179,7 +180,7 @@ impl Load {
     async fn displace(&self, random: &mut Random) {
         let (key, size_bytes) = (self.next_serial(), self.next_size(random));
         if self.put(key, size_bytes).await {
-            self.take_rank(self.sampler.displaced_rank(random), key, size_bytes);
+            self.take_rank(self.sampler.borrow().displaced_rank(random), key, size_bytes);
         } else if self.retries.get() {
             self.spare_sizes.borrow_mut().push(size_bytes);
         }

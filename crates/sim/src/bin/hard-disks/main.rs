@@ -194,7 +194,15 @@ async fn run(mut args: Args) -> Result<(), Violation> {
     if args.trash_day_seconds.is_some() {
         keep_a_trash_bin(&world).await;
     }
-    for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
+    for nth in 1.. {
+        if nth > args.phases.len() {
+            let Some(more) = fork_variants() else { break };
+            let objects = args.workload.objects;
+            args = Args::parse_from(std::env::args().chain(more));
+            args.workload.objects = objects;
+            load.sampler.replace(args.workload.sampler());
+        }
+        let (rate, seconds) = args.phases[nth - 1];
         load.retries.set(!args.no_retries);
         if args.restart_before == Some(nth) {
             restart(&world).await?;
@@ -211,6 +219,37 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         clones.iter().for_each(|clones| clones.print_disks());
     }
     Ok(())
+}
+
+/// Each line of the file `VARIANTS` is a report's path, switches, and further options.
+#[expect(unsafe_code, reason = "an experiment")]
+fn fork_variants() -> Option<Vec<String>> {
+    use std::io::BufRead;
+    use std::os::fd::IntoRawFd;
+    let path = std::env::var("VARIANTS").ok()?;
+    // SAFETY: there is one thread, and the descriptors are this process's own.
+    unsafe {
+        std::env::remove_var("VARIANTS");
+        let mut running = 0;
+        for line in std::io::BufReader::new(std::fs::File::open(path).ok()?).lines() {
+            let mut words = line.ok()?.split_whitespace().map(String::from).collect::<Vec<_>>().into_iter();
+            let (report, knobs) = words.next().zip(words.next())?;
+            if running >= cairn_disk::knob!("jobs", 1) {
+                libc::wait(std::ptr::null_mut());
+                running -= 1;
+            }
+            running += 1;
+            if libc::fork() == 0 {
+                let file = std::fs::File::create(report).ok()?.into_raw_fd();
+                libc::dup2(file, 1);
+                libc::dup2(file, 2);
+                cairn_disk::knobs::set(&knobs);
+                return Some(words.collect());
+            }
+        }
+        while libc::wait(std::ptr::null_mut()) > 0 {}
+        libc::_exit(0);
+    }
 }
 
 async fn restart(world: &Rc<World>) -> Result<(), Violation> {
