@@ -15,7 +15,7 @@ mod target;
 mod trust;
 mod verify;
 
-pub use client::{Signer, Stream, connect, escape};
+pub use client::{Signer, Stream, Upload, connect, escape};
 pub use load::workload::{Choice, Sampler, Workload};
 pub use load::{BenchArgs, bench};
 pub use sizes::Sizes;

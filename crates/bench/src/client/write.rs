@@ -13,8 +13,15 @@ use crate::object::{Body, Value};
 /// How a value is sent.
 #[derive(Clone, Copy, Debug)]
 pub enum Upload {
+    /// In one request.
     Whole,
-    InParts { part_bytes: u64, at_once: usize },
+    /// As a multipart upload.
+    InParts {
+        /// The size of each part but the last.
+        part_bytes: u64,
+        /// How many are sent at a time.
+        at_once: usize,
+    },
 }
 
 impl Upload {

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_bench::{Choice, Sampler, Workload};
-use cairn_cluster::{ByteRange, Coordinator, Error, Node};
+use cairn_bench::{Choice, Sampler, Upload, Workload};
+use cairn_cluster::{ByteRange, Coordinator, Error, Node, Put};
 use cairn_map::NodeId;
 use cairn_sim::cluster::World;
 use cairn_sim::cluster::machinery::{dice, executor};
-use futures::StreamExt;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -22,6 +23,8 @@ use crate::report::Latencies;
 
 const FILL_ATTEMPTS: u32 = 20;
 const MOST_CLIENTS: usize = 2000;
+/// A client of a closed loop pauses so long after a request that failed.
+const BACK_OFF: Duration = Duration::from_millis(100);
 /// Sizes are drawn afresh while fewer than this are spare.
 const SPARE_SIZES: usize = 256;
 pub const MIB: u64 = 1 << 20;
@@ -52,6 +55,20 @@ pub struct Load {
 
 /// Apart from the simulator's dice, so that two builds meet the same requests.
 pub type Random = Xoshiro256PlusPlus;
+
+/// The node that a request goes to.
+type Door = Arc<Coordinator>;
+/// What a body begins with, and its ETag.
+type Tag = [u8; 16];
+
+async fn send(mut put: Put, tag: Tag, size_bytes: u64) -> Result<(), Error> {
+    put.write(Bytes::copy_from_slice(&tag[..tag.len().min(size_bytes as usize)])).await?;
+    for offset in (tag.len() as u64..size_bytes).step_by(MIB as usize) {
+        let bytes = MIB.min(size_bytes - offset) as usize;
+        put.write(Bytes::from_static(&ZEROS[..bytes])).await?;
+    }
+    put.commit(tag, METADATA).await.map(drop)
+}
 
 /// By rank: as many as make up `bytes`, or else the workload's number.
 pub fn first_sizes(workload: &Workload, bytes: Option<u64>, random: &mut Random) -> Vec<u64> {
@@ -128,17 +145,31 @@ impl Load {
         while executor::now() < end {
             next_arrival(per_second, random).await;
             let (load, mut random) = (self.clone(), Random::from_rng(random));
-            executor::spawn(async move {
-                let choice = load.sampler.borrow().choice(&mut random);
-                match choice {
-                    Choice::Get { rank } => load.get(rank).await,
-                    Choice::Overwrite { rank } => load.overwrite(rank, &mut random).await,
-                    Choice::Turnover if load.displaced.borrow().is_empty() => {
-                        load.displace(&mut random).await
-                    }
-                    Choice::Turnover => load.delete_displaced().await,
+            executor::spawn(async move { _ = load.request(&mut random).await });
+        }
+    }
+
+    /// Each of so many `clients` sends a request when its last has been answered.
+    pub async fn loop_closed(&self, clients: u64, duration: Duration, random: &mut Random) {
+        let end = executor::now() + duration;
+        let client = async |mut random| {
+            while executor::now() < end {
+                if !self.request(&mut random).await {
+                    executor::sleep(BACK_OFF).await;
                 }
-            });
+            }
+        };
+        join_all((0..clients).map(|_| client(Random::from_rng(random)))).await;
+    }
+
+    /// Makes the next request of the workload, and says whether it was served.
+    async fn request(&self, random: &mut Random) -> bool {
+        let choice = self.sampler.borrow().choice(random);
+        match choice {
+            Choice::Get { rank } => self.get(rank).await,
+            Choice::Overwrite { rank } => self.overwrite(rank, random).await,
+            Choice::Turnover if self.displaced.borrow().is_empty() => self.displace(random).await,
+            Choice::Turnover => self.delete_displaced().await,
         }
     }
 
@@ -167,7 +198,7 @@ impl Load {
         }
     }
 
-    async fn overwrite(&self, rank: usize, random: &mut Random) {
+    async fn overwrite(&self, rank: usize, random: &mut Random) -> bool {
         let (key, size_bytes) = (self.key_at(rank), self.next_size(random));
         let is_put = self.put(key, size_bytes).await;
         if is_put && self.key_at(rank) == key {
@@ -175,15 +206,18 @@ impl Load {
         } else if is_put || self.retries.get() {
             self.spare_sizes.borrow_mut().push(size_bytes);
         }
+        is_put
     }
 
-    async fn displace(&self, random: &mut Random) {
+    async fn displace(&self, random: &mut Random) -> bool {
         let (key, size_bytes) = (self.next_serial(), self.next_size(random));
-        if self.put(key, size_bytes).await {
+        let is_put = self.put(key, size_bytes).await;
+        if is_put {
             self.take_rank(self.sampler.borrow().displaced_rank(random), key, size_bytes);
         } else if self.retries.get() {
             self.spare_sizes.borrow_mut().push(size_bytes);
         }
+        is_put
     }
 
     fn take_rank(&self, rank: usize, key: u64, size_bytes: u64) {
@@ -197,16 +231,18 @@ impl Load {
         self.spare_sizes.borrow_mut().push(freed);
     }
 
-    async fn delete_displaced(&self) {
-        let Some(key) = self.displaced.borrow_mut().pop_front() else { return };
+    async fn delete_displaced(&self) -> bool {
+        let Some(key) = self.displaced.borrow_mut().pop_front() else { return true };
         let bucket = self.world.bucket.clone();
         let deleted = self.ask(Node::admits_write, async move |node| {
             node.delete(&bucket, &key.to_string()).await
         });
         // Or an overloaded cluster would grow fuller than it was meant to be.
-        if deleted.await.is_none() {
+        let is_deleted = deleted.await.is_some();
+        if !is_deleted {
             self.displaced.borrow_mut().push_back(key);
         }
+        is_deleted
     }
 
     /// A disk that is short of room serves small puts first, so at full speed a large one can starve.
@@ -230,14 +266,12 @@ impl Load {
     async fn put(&self, key: u64, size_bytes: u64) -> bool {
         let (bucket, began) = (self.world.bucket.clone(), executor::now());
         let tag = (u128::from(key) << 64 | u128::from(self.next_serial())).to_le_bytes();
+        let upload = self.sampler.borrow().upload_for(size_bytes);
+        if let Upload::InParts { part_bytes, at_once } = upload {
+            return self.put_in_parts(key, tag, size_bytes, part_bytes, at_once).await.is_some();
+        }
         let done = self.ask(Node::admits_write, async move |node| {
-            let mut put = node.put(&bucket, &key.to_string(), size_bytes);
-            put.write(Bytes::copy_from_slice(&tag)).await?;
-            for offset in (tag.len() as u64..size_bytes).step_by(MIB as usize) {
-                let bytes = MIB.min(size_bytes - offset) as usize;
-                put.write(Bytes::from_static(&ZEROS[..bytes])).await?;
-            }
-            put.commit(tag, METADATA).await
+            send(node.put(&bucket, &key.to_string(), size_bytes), tag, size_bytes).await
         });
         if done.await.is_none() {
             return false;
@@ -252,7 +286,46 @@ impl Load {
         true
     }
 
-    async fn get(&self, rank: usize) {
+    /// Each part is timed as a large put. An upload of which any request fails is aborted.
+    async fn put_in_parts(
+        &self,
+        key: u64,
+        tag: Tag,
+        size_bytes: u64,
+        part_bytes: u64,
+        at_once: usize,
+    ) -> Option<()> {
+        let address = || (self.world.bucket.clone(), key.to_string());
+        let (bucket, name) = address();
+        let create = async move |node: Door| node.create_upload(&bucket, &name, METADATA).await;
+        let id = self.ask(Node::admits_write, create).await?;
+        let put_part = async |(number, offset): (u16, u64)| {
+            let ((bucket, name), began) = (address(), executor::now());
+            let bytes = part_bytes.min(size_bytes - offset);
+            let put = async move |node: Door| {
+                send(node.put_part(&bucket, &name, id, number, bytes).await?, tag, bytes).await
+            };
+            self.ask(Node::admits_write, put).await.ok_or(())?;
+            self.latencies.borrow_mut().large_puts.push(executor::now() - began);
+            Ok::<_, ()>((number, tag))
+        };
+        let parts = futures::stream::iter((1..).zip((0..size_bytes).step_by(part_bytes as usize)));
+        if let Ok(parts) = parts.map(put_part).buffered(at_once).try_collect::<Vec<_>>().await {
+            let (bucket, name) = address();
+            let complete = async move |node: Door| {
+                node.complete_upload(&bucket, &name, id, &parts, tag, |_| METADATA).await
+            };
+            if self.ask(Node::admits_write, complete).await.is_some() {
+                return Some(());
+            }
+        }
+        let (bucket, name) = address();
+        let abort = async move |node: Door| node.abort_upload(&bucket, &name, id).await;
+        self.ask(Node::admits_write, abort).await;
+        None
+    }
+
+    async fn get(&self, rank: usize) -> bool {
         let (bucket, key, began) = (self.world.bucket.clone(), self.key_at(rank), executor::now());
         let got = self.ask(Node::admits_read, async move |node| {
             let mut object = match node.get(&bucket, &key.to_string(), ByteRange::ALL.into()).await
@@ -278,15 +351,16 @@ impl Load {
                 latencies.large_gets.extend((bytes > MIB).then(|| executor::now() - began));
             }
             Some(None) => assert_ne!(self.key_at(rank), key, "missing, yet not deleted"),
-            None => {}
+            None => return false,
         }
+        true
     }
 
     /// `None`, and counted, if it fails or is not admitted.
     async fn ask<T: 'static>(
         &self,
         admits: fn(&Node) -> bool,
-        request: impl AsyncFnOnce(Arc<Coordinator>) -> Result<T, Error> + 'static,
+        request: impl AsyncFnOnce(Door) -> Result<T, Error> + 'static,
     ) -> Option<T> {
         let machine = self.world.machine(NodeId(dice::within(1..=self.doors)));
         let answer = machine.perform(move |host| async move {

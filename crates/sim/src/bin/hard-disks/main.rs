@@ -94,6 +94,9 @@ struct Args {
     /// Operations a second a disk, and for how long. Each phase is reported by itself
     #[arg(long = "phase", value_name = "RATExSECONDS", value_parser = phase, required = true)]
     phases: Vec<(u32, u64)>,
+    /// Take each phase's rate for a number of clients a disk, which wait for their answers
+    #[arg(long, conflicts_with = "cloned")]
+    closed_loop: bool,
     /// Kill the last node, which has no clients, as this phase begins. The first is 1
     #[arg(long, value_name = "PHASE")]
     kill_in: Option<usize>,
@@ -209,11 +212,17 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         }
         strike(&args, &world, nth);
         let duration = Duration::from_secs(seconds);
-        let total_rate = f64::from(rate) * args.used_disks() as f64;
+        let total = u64::from(rate) * args.used_disks();
         clones.iter().for_each(|clones| clones.rate.set(rate));
-        let ((), readings) =
-            join(load.offer(total_rate, duration, random), watch(&world, duration)).await;
-        println!("{rate} operations a second a disk for {seconds} s");
+        let requests = async {
+            match args.closed_loop {
+                true => load.loop_closed(total, duration, random).await,
+                false => load.offer(total as f64, duration, random).await,
+            }
+        };
+        let ((), readings) = join(requests, watch(&world, duration)).await;
+        let unit = if args.closed_loop { "clients" } else { "operations a second" };
+        println!("{rate} {unit} a disk for {seconds} s");
         load.take_latencies().print();
         report::print_disks(&world, args.disk_bytes(), &readings);
         clones.iter().for_each(|clones| clones.print_disks());

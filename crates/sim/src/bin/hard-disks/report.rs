@@ -33,18 +33,27 @@ impl Latencies {
             && percentile(puts, 99) < LIMITS_MS.1
             && refusals + failed == 0;
         let verdict = if is_met { "within the limits" } else { "MISSED" };
-        let p99s = |kind: usize| self.by_second.values().map(move |it| percentile(&it[kind], 99));
-        let [worst_get, worst_put] = [0, 1].map(|kind| p99s(kind).max().unwrap_or(0));
         let large = format!("{} gets and {} puts over 1 MiB", large_gets.len(), large_puts.len());
         let [gets, puts, large_gets, large_puts] = [first_bytes, puts, large_gets, large_puts]
             .map(|times| format!("{}/{}", percentile(times, 50), percentile(times, 99)));
         println!("  {verdict}; p50/p99 ms: first byte {gets}, put {puts}");
-        println!(
-            "  worst second {worst_get}, {worst_put}; over 1 MiB: get {large_gets}, put {large_puts}"
-        );
+        println!("  worst second {}; worst 30 s {}", self.worst(1), self.worst(30));
+        println!("  over 1 MiB: get {large_gets}, put {large_puts}");
         println!("  {served} requests served, {refusals} refused as overload, {failed} failed");
         println!("  among the served: {large}");
         self.failures.iter().for_each(|(cause, count)| println!("    {count}: {cause}"));
+    }
+
+    /// The highest p99 of first bytes, and of puts, in any one stretch of so many `seconds`.
+    fn worst(&self, seconds: usize) -> String {
+        let all = Vec::from_iter(self.by_second.values());
+        let [get, put] = [0, 1].map(|kind: usize| {
+            let p99 = |stretch: &[&[Vec<Duration>; 2]]| {
+                percentile(&Vec::from_iter(stretch.iter().flat_map(|it| it[kind].clone())), 99)
+            };
+            all.chunks_exact(seconds).map(p99).max().unwrap_or(0)
+        });
+        format!("{get}, {put}")
     }
 }
 

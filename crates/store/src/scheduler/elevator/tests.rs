@@ -7,6 +7,9 @@ use super::timings::Timings;
 use super::*;
 use crate::place::ExtentId;
 use crate::scheduler::{Dependency, Notice, Read, Scheduler};
+use crate::tuning::BACKGROUND_RUNS;
+
+mod long_runs;
 
 const SECTOR: u64 = 4096;
 const MIB: u64 = 1 << 20;
@@ -28,7 +31,7 @@ struct Bench {
     scheduler: Scheduler<u64, u64>,
     hdd: Hdd<Io>,
     now: Duration,
-    timer: Option<(Duration, IoId)>,
+    timers: BTreeMap<Duration, IoId>,
     /// Every request that the drive was given.
     sent: Vec<Io>,
     /// What has been read, or has become durable, by where it starts.
@@ -43,9 +46,9 @@ impl Bench {
     }
 
     fn with(policy: WritePolicy, config: &Config) -> Self {
-        let (now, timer, sent, done, bad_sector, last_read) = Default::default();
+        let (now, timers, sent, done, bad_sector, last_read) = Default::default();
         let (scheduler, hdd) = (Scheduler::new(config, DISK_BYTES), Hdd::new(DISK_BYTES, policy));
-        Self { scheduler, hdd, now, timer, sent, done, bad_sector, last_read }
+        Self { scheduler, hdd, now, timers, sent, done, bad_sector, last_read }
     }
 
     /// One that has just been kept busy by gets, and is idle now.
@@ -107,7 +110,7 @@ impl Bench {
     fn submit(&mut self) {
         while let Some(io) = self.scheduler.poll_io() {
             if let Command::Yield(rest) = io.command {
-                assert!(self.timer.replace((self.now + rest, io.id)).is_none());
+                assert!(self.timers.insert(self.now + rest, io.id).is_none());
             } else {
                 self.sent.push(io.clone());
                 self.hdd.push(self.now, io.clone(), io);
@@ -119,10 +122,10 @@ impl Bench {
     fn step(&mut self) {
         self.submit();
         let completion = loop {
-            let events = self.hdd.next_event().into_iter().chain(self.timer.map(|it| it.0));
+            let events = self.hdd.next_event().into_iter().chain(self.timers.keys().next().copied());
             self.now = events.min().expect("a completion is coming").max(self.now);
-            if let Some((_, id)) = self.timer.take_if(|it| it.0 <= self.now) {
-                break Completion { id, result: Ok(Bytes::new()) };
+            if let Some(timer) = self.timers.first_entry().filter(|it| *it.key() <= self.now) {
+                break Completion { id: timer.remove(), result: Ok(Bytes::new()) };
             } else if let Some(io) = self.hdd.poll(self.now) {
                 break Completion { id: io.id, result: self.outcome(&io.command) };
             }
@@ -239,21 +242,6 @@ fn the_drive_gets_a_few_first_reads_to_sort_and_no_long_run_beside_them() {
     let gets: Vec<_> = (0..20).map(|_| bench.get()).collect();
     bench.submit();
     assert_eq!(bench.starts(), gets[..DEPTH]);
-}
-
-#[test]
-fn long_runs_go_one_at_a_time_and_housekeeping_last() {
-    let mut bench = Bench::new(POLICIES[0]);
-    let places @ [body, bulk, gc, scrub, lazy] = [1, 2, 3, 4, 5].map(scattered);
-    bench.write(lazy, SECTOR, Priority::Background);
-    bench.read(scrub, SECTOR, Priority::Background, Activity::Scrub);
-    bench.read(gc, SECTOR, Priority::Background, Activity::Gc);
-    bench.write(body, SECTOR, Priority::Bulk);
-    bench.read(bulk, SECTOR, Priority::Bulk, Activity::Get);
-    bench.submit();
-    assert_eq!(bench.starts(), [body]);
-    bench.finish();
-    assert_eq!(bench.starts(), places);
 }
 
 #[test]
