@@ -12,6 +12,7 @@ mod hdd;
 mod huge;
 mod image;
 mod io;
+pub mod knobs;
 mod real;
 mod sim;
 

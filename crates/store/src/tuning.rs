@@ -177,6 +177,8 @@ pub const CANDIDATES: usize = 48;
 /// Its seek counts this much less for each deadline that it has waited. With more the head travels
 /// further, and with less runs come to starve.
 pub const AGE_BONUS: Duration = Duration::from_millis(10);
+/// A copy gets that for the time since copies were last served, and this many times less before.
+pub const COPY_AGEING: f64 = 8.0;
 /// It counts this much more if no client waits for it, if it is for a copy, or for a scrub, and more
 /// again if it is of moves that are still gathering.
 pub const HANDICAP: Duration = Duration::from_millis(6);

@@ -137,4 +137,9 @@ impl Service for Server {
     fn has_flash(&self, disk: DiskId) -> bool {
         self.replica(disk).is_some_and(|replica| !replica.store.seeks())
     }
+
+    fn has_only_flash(&self) -> bool {
+        let replicas = self.replicas.load();
+        !replicas.is_empty() && replicas.values().all(|replica| !replica.store.seeks())
+    }
 }

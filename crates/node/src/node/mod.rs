@@ -49,6 +49,9 @@ pub trait Service: Send + Sync {
 
     /// Whether `disk` is served here, and does not seek.
     fn has_flash(&self, disk: DiskId) -> bool;
+
+    /// Whether disks are served here, and none of them seeks.
+    fn has_only_flash(&self) -> bool;
 }
 
 /// What all parts of one node share.
@@ -277,6 +280,11 @@ impl Node {
     /// Whether `disk` is one of this node's, and does not seek.
     pub fn has_flash(&self, disk: DiskId) -> bool {
         self.service.get().and_then(Weak::upgrade).is_some_and(|service| service.has_flash(disk))
+    }
+
+    /// Whether it serves disks, and none of them seeks. Those of its peers are then probably alike.
+    pub fn has_only_flash(&self) -> bool {
+        self.service.get().and_then(Weak::upgrade).is_some_and(|service| service.has_only_flash())
     }
 
     /// Asks `node` a question of upkeep.

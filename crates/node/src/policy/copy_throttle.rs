@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use super::RateLimiter;
 use super::tuning::{
-    BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES, INTAKE_SECONDS, INTAKE_TURN_BYTES,
+    BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES, FLASH_SLACK_BYTES, INTAKE_BACKLOG_PERCENT, INTAKE_SECONDS, INTAKE_TURN_BYTES,
     LEAST_INTAKE_BYTES_PER_SECOND,
 };
 use crate::{Instant, Runtime};
@@ -35,16 +35,21 @@ impl CopyThrottle {
     }
 }
 
-/// One hard disk's limit on copies into the partitions that it is joining.
+/// One hard disk's limit on copies into the partitions that it is joining, or through its log on flash.
 #[derive(Default)]
 pub struct Intake(tokio::sync::Mutex<RateLimiter>);
 
 impl Intake {
+    /// The slack for copies that pass through a log on flash.
+    pub fn slack_of_flash(backlog_percent: u8) -> u64 {
+        u64::from((cairn_disk::knob!("backlog", INTAKE_BACKLOG_PERCENT) as u8).saturating_sub(backlog_percent)) * FLASH_SLACK_BYTES
+    }
+
     /// Waits until `bytes` may come. Each turn is charged by what `slack_bytes` gives when it begins.
     pub async fn wait(&self, runtime: &dyn Runtime, bytes: u64, slack_bytes: impl Fn() -> u64) {
         for paid_bytes in (0..bytes).step_by(INTAKE_TURN_BYTES as usize) {
             let limiter = self.0.lock().await;
-            let rate = (slack_bytes() / INTAKE_SECONDS).max(LEAST_INTAKE_BYTES_PER_SECOND);
+            let rate = (slack_bytes() / cairn_disk::knob!("intake", INTAKE_SECONDS) as u64).max(LEAST_INTAKE_BYTES_PER_SECOND);
             let seconds = INTAKE_TURN_BYTES.min(bytes - paid_bytes) as f64 / rate as f64;
             let cost = Duration::from_secs_f64(seconds);
             if let Some(delay) = limiter.delay(cost, Duration::ZERO, runtime.now()) {

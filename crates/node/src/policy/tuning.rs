@@ -97,7 +97,14 @@ pub const RELAPSE_TIME: Duration = ms(10_000);
 pub const RELAPSE_HASTE: u32 = 3;
 /// The commit of a streamed body counts as so many windows, which is about their mean.
 pub const BODY_WINDOWS: u64 = 3;
-/// A node asks disks before a large put while its commits take over one part in so many of their
+/// It never has more streamed bodies waiting than this. A window of each is a second or two of its work.
+pub const MOST_STREAMS: u64 = 80;
+/// A put that it has admitted counts as one until it comes, or for this long.
+pub const PROMISE_TIME: Duration = ms(100);
+/// It refuses large puts while so much of its log's flash waits to be emptied. With more, the small
+/// puts that go on would fill the rest.
+pub const SHED_BACKLOG_PERCENT: u8 = 80;
+/// A node of flash asks disks before a large put while its commits take over one part in so many of their
 /// latency limit. A busy hard disk puts them off for longer, and flash is spared the round trip.
 pub const SLOW_SHARE: u32 = 4;
 
@@ -164,6 +171,10 @@ pub const COPY_OVERHEAD_BYTES: u64 = 4096;
 /// A hard disk takes in new partitions at the rate that would use up its slack in so many seconds.
 /// With fewer, garbage collection comes to hurry and clients' large writes to wait.
 pub const INTAKE_SECONDS: u64 = 10;
+/// Copies that pass through a log on flash have this much slack for each percent by which its backlog
+/// is under so many. They must yield well before puts are refused.
+pub const FLASH_SLACK_BYTES: u64 = 10 << 20;
+pub const INTAKE_BACKLOG_PERCENT: u8 = 60;
 /// It takes in this much with no slack at all, so that a rebuild ends even on an overloaded disk.
 pub const LEAST_INTAKE_BYTES_PER_SECOND: u64 = 1 << 20;
 /// A long object waits for so much at a time, in turns with the others.

@@ -211,7 +211,7 @@ impl PutStream {
                 return Ok(());
             };
             let limit = if needed {
-                node.config.quorum_timeout
+                if cairn_disk::knob!("patient", 1) > 0 { node.admission.commit_timeout(&node.config, 0, since) } else { node.config.quorum_timeout }
             } else {
                 self.straggler_wait(straggler, since)
             };

@@ -13,11 +13,12 @@ use crate::route::{MAX_SEATS, Route, Seat};
 use crate::{Error, Registers};
 
 impl Registers {
-    /// Asks the members, unless this node's commits have lately been too quick for a busy hard disk.
+    /// Asks the members, unless this node has only flash, and its commits have lately been too quick for
+    /// a busy hard disk. With the log on flash they are quick however busy the platters are.
     pub async fn require_disk_time(&self, key: &Key, size_bytes: u64) -> Result<(), Error> {
         let node = &self.node;
         if size_bytes > node.config.window_bytes / LARGE_SHARE
-            && node.admission.commits.is_slow()
+            && (node.admission.commits.is_slow() || (!node.has_only_flash() && cairn_disk::knob!("ask", 1) > 0))
             && let Ok(route) = node.route(key)
             && Box::pin(self.needs_overloaded_disk(&route)).await
         {

@@ -239,7 +239,7 @@ impl Replica {
         let header = self.header_of_copy(key, stat, metadata).await?;
         let commit: Commit = if self.is_long(stat) {
             Box::pin(self.gaps.check(key, &mut body)).await?;
-            let upload = match store.upload(stat.size_bytes()).await {
+            let upload = match store.upload_at(body.priority(), stat.size_bytes()).await {
                 Err(cairn_store::Error::Full) => {
                     Box::pin(self.mend(store, key, stat, body.priority())).await?
                 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::Handler;
 use crate::counters::Event;
 use crate::message::{Content, Op, Refusal, Source, length};
-use crate::policy::tuning::{BODY_WINDOWS, LARGE_SHARE};
+use crate::policy::tuning::{BODY_WINDOWS, LARGE_SHARE, SHED_BACKLOG_PERCENT};
 use crate::policy::{Queued, Work};
 
 impl Handler<'_> {
@@ -17,27 +17,36 @@ impl Handler<'_> {
 
     /// The same for `op`, if it is of a large put. A streamed body is mostly written at its commit.
     pub(super) fn queue_write(&self, op: &Op) -> Option<Queued<'_>> {
-        let windows = match op {
+        let is_large = length(op.blocks()) > self.node.config.window_bytes / LARGE_SHARE;
+        let (queued, is_first) = match op {
             Op::Commit { content: Content::Object { body: Source::Streamed(_), .. }, .. } => {
-                BODY_WINDOWS
+                (self.queue(Work::Write, BODY_WINDOWS)?.of_stream(), false)
             }
-            op => (length(op.blocks()) > self.node.config.window_bytes / LARGE_SHARE).into(),
+            Op::Append { offset, .. } => {
+                (self.queue(Work::Write, is_large.into())?.of_stream(), *offset == 0)
+            }
+            _ => (self.queue(Work::Write, is_large.into())?, true),
         };
-        self.queue(Work::Write, windows)
+        if is_first {
+            self.replica.load.note_arrival();
+        }
+        Some(queued)
     }
 
     pub fn finish(&self, queued: Option<Queued>) {
         queued.into_iter().for_each(|queued| queued.finish(self.node.now()));
     }
 
-    /// Fails if the disk is overloaded, and has enough of such `work`.
+    /// Fails if the disk is overloaded, and has enough of such `work`; or if its log is about to leave
+    /// the flash, as commits would then take the time that was to empty it.
     pub fn begin(&self, work: Work) -> Result<(), Refusal> {
         let store = &self.replica.store;
         let gc_lags = || {
             let stats = store.stats();
             stats.free_extents < stats.watermarks.throttle
         };
-        if store.seeks() && !self.replica.load.admits(work, self.node.now(), gc_lags) {
+        let would_spill = work == Work::Write && store.flash_backlog_percent() >= cairn_disk::knob!("shed", SHED_BACKLOG_PERCENT) as u8;
+        if store.seeks() && (would_spill || !self.replica.load.admits(work, self.node.now(), gc_lags)) {
             self.node.counters.note(Event::ShedAtDisk);
             return Err(Refusal::Overloaded);
         }

@@ -28,8 +28,13 @@ impl Handle {
 
     /// Reserves room for an object of exactly `size_bytes`, to be streamed.
     pub fn upload(&self, size_bytes: u64) -> Pending<Upload> {
+        self.upload_at(Priority::Bulk, size_bytes)
+    }
+
+    /// The same. A hard disk writes a body of [`Priority::Background`] after those of clients.
+    pub fn upload_at(&self, priority: Priority, size_bytes: u64) -> Pending<Upload> {
         let begin = |store: &mut Store| {
-            let upload = store.new_upload(size_bytes, Priority::Bulk);
+            let upload = store.new_upload(size_bytes, priority.max(Priority::Bulk));
             (upload, store.reserve(upload))
         };
         self.request_with_hold(begin, |hold, ()| Upload { hold })

@@ -31,7 +31,7 @@ impl Watermarks {
         let burst = (BURST_BYTES / u64::from(geometry.extent_bytes)) as u32;
         let (throttle, usable) = (low + THROTTLED_EXTENTS + 1, spare.saturating_sub(low));
         let headroom = burst.clamp(usable / HEADROOM_SHARE, usable / BURST_SHARE);
-        Self { min, throttle, low, high: throttle + headroom }
+        Self { min, throttle: throttle + headroom * cairn_disk::knob!("thr", 0) as u32 / 100, low, high: throttle + headroom }
     }
 
     /// From `min` to `low` on a large disk.

@@ -191,7 +191,7 @@ impl Store {
 
     /// A hard disk is read in longer stretches, to seek less.
     fn stretch_bytes(&self) -> u32 {
-        self.medium.geometry.scan_bytes() * if self.medium.scheduler.seeks() { 2 } else { 1 }
+        self.medium.geometry.scan_bytes() * if self.medium.scheduler.seeks() { cairn_disk::knob!("stretch", 2) as u32 } else { 1 }
     }
 
     pub(super) fn handle_scan_read(

@@ -27,7 +27,7 @@ impl Store {
     }
 
     pub(super) fn is_flash_urgent(&self) -> bool {
-        self.flash.is_awaited() || self.flash_backlog_percent() >= URGENT_BACKLOG_PERCENT
+        self.flash.is_awaited() || self.flash_backlog_percent() >= cairn_disk::knob!("urgent", URGENT_BACKLOG_PERCENT) as u8
     }
 
     /// Takes a step towards the next victim, on flash or not. Returns whether there was one.

@@ -172,7 +172,7 @@ impl Store {
         let (moves, scheduler) = (&self.gc.moves, &self.medium.scheduler);
         let unwritten = moves.iter().filter(|moved| !scheduler.is_durable(moved.written));
         let bytes = unwritten.map(|moved| u64::from(moved.bytes));
-        moves.len() >= MOVES_IN_FLIGHT || (self.seeks() && scheduler.is_worth_a_flush(bytes.sum()))
+        moves.len() >= MOVES_IN_FLIGHT || (self.seeks() && scheduler.is_worth_a_flush(bytes.sum::<u64>() / if scheduler.has_flash() { cairn_disk::knob!("mv", 2) as u64 } else { 1 }))
     }
 
     /// Leaves the stretch where it is, until the fault has passed or a repair has replaced the

@@ -6,6 +6,7 @@
 
 use std::collections::{HashMap, VecDeque};
 
+use cairn_disk::Priority;
 use rustc_hash::FxHashMap;
 
 use super::Medium;
@@ -25,6 +26,8 @@ pub struct Upload {
     pub size_bytes: u64,
     /// Its chunks wait rather than make the commit of small puts slow.
     pub gives_way: bool,
+    /// No client waits for it.
+    pub is_copy: bool,
     /// The bytes in its buffer have given way for long enough, and take their turn among the puts.
     pub overdue: bool,
     /// The rest of its body goes to pieces of its own, and not to the log.
@@ -90,12 +93,15 @@ pub struct Holds {
     pub reserved_bytes: u64,
     /// What commits have brought that wait for their turn in the log.
     pub committed_bytes: u64,
+    /// The writes of the last piece of a copy.
+    pub copied: Dependency,
 }
 
 impl Holds {
-    pub fn new_upload(&mut self, size_bytes: u64, gives_way: bool, is_apart: bool) -> HoldId {
+    pub fn new_upload(&mut self, size_bytes: u64, priority: Priority, is_apart: bool) -> HoldId {
         let id = self.next_id();
-        self.uploads.insert(id, Upload { size_bytes, gives_way, is_apart, ..Upload::default() });
+        let (gives_way, is_copy) = (priority != Priority::Foreground, priority == Priority::Background);
+        self.uploads.insert(id, Upload { size_bytes, gives_way, is_copy, is_apart, ..Upload::default() });
         id
     }
 

@@ -98,6 +98,11 @@ impl Queues {
         self.waiting_for_room.iter().map(VecDeque::len).sum()
     }
 
+    /// Whether a flush waits for writes that are not in the log yet.
+    pub fn has_barrier(&self) -> bool {
+        !self.barriers.is_empty()
+    }
+
     pub fn has_writes(&self) -> bool {
         !self.unaccepted.is_empty()
     }

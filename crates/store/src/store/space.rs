@@ -176,7 +176,7 @@ impl Store {
     }
 
     /// Whether garbage collection runs and does not keep up. Small puts then get its room first.
-    fn is_throttling(&self) -> bool {
+    pub(super) fn is_throttling(&self) -> bool {
         (self.gc.is_moving() || self.gc.is_reading())
             && self.medium.extents.free_count() < self.watermarks().throttle
     }

@@ -30,7 +30,7 @@ pub type PieceResets = VecDeque<PieceReset>;
 impl Store {
     /// A piece for chunks of these `sizes`, and how many of them it takes: all, if a hole or a
     /// newly split extent has room. It is cut to fit if there are many holes, or no extent to spare.
-    pub(super) fn allocate_piece(&mut self, sizes: &[u32]) -> Option<(Place, usize)> {
+    pub(super) fn allocate_piece(&mut self, sizes: &[u32], may_split: bool) -> Option<(Place, usize)> {
         let (extents, extent_bytes) = (&self.medium.extents, self.medium.geometry.extent_bytes);
         let split_bytes = u64::from(extents.split_count) * u64::from(extent_bytes);
         let many_bytes = (split_bytes / CUTTING_SHARE).min(self.spare_bytes() / CLOSING_SHARE / 2);
@@ -39,7 +39,7 @@ impl Store {
         let fits = |count: &usize| bytes_of(*count) <= extents.pieces.largest_hole_bytes();
         let mut fitting = (1..=sizes.len()).take_while(fits).count();
         let is_enough = fitting == sizes.len() || (fitting > 0 && has_many_holes);
-        if !is_enough && extents.free_count() > self.unsplit_extents() {
+        if !is_enough && may_split && extents.free_count() > self.unsplit_extents() {
             let extent = self.medium.extents.split(extent_bytes)?;
             self.log.append_record(&mut self.medium, &Record::Split(extent));
             self.victims.reconsider();

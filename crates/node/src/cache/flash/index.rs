@@ -161,7 +161,7 @@ impl Index {
     pub fn has_room(&self, grade: usize, more_bytes: u64) -> bool {
         let usable_bytes = self.layout.ring_bytes() - self.layout.longest_write_bytes();
         self.graded_bytes[grade..].iter().sum::<u64>() + more_bytes
-            <= usable_bytes / 100 * KEPT_PERCENT
+            <= usable_bytes / 100 * cairn_disk::knob!("kept", KEPT_PERCENT) as u64
     }
 
     /// The room that a record of `bytes` takes. Short ones fill their page before their segment.

@@ -3,14 +3,18 @@
 //! A few dozen large requests are seconds of its work. Once they time out, their work is done in vain
 //! and then asked for again, which keeps the overload going. So a disk whose waits near the timeout
 //! begins only as much as keeps it busy, and finishes all that it has begun.
+//!
+//! Long uploads take turns by the window, so each further one slows all the others. By the time that
+//! shows, they have all been begun. So their number is bounded at all times.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
 use crate::policy::tuning::{
     DISK_SHED_TIME, FIRST_READ_DEPTH, FIRST_READ_PATIENCE, GIVE_WAY_DEPTH, LARGE_DEPTH,
-    LARGE_PATIENCE, PILED_WRITES, RELAPSE_HASTE, RELAPSE_TIME, STALL_PATIENCE,
+    LARGE_PATIENCE, MOST_STREAMS, PILED_WRITES, PROMISE_TIME, RELAPSE_HASTE, RELAPSE_TIME, STALL_PATIENCE,
 };
 use crate::{Config, Instant};
 
@@ -35,6 +39,10 @@ pub struct DiskLoad {
 struct State {
     /// By [`Work`].
     queued: [u64; 3],
+    /// How many of the writes are of streamed bodies.
+    streams: u64,
+    /// When each put was admitted that has not come yet, and may be one of those.
+    promised: VecDeque<Instant>,
     /// When it last finished something, and when that last ended a stall.
     finished_at: Instant,
     resumed_at: Instant,
@@ -46,6 +54,7 @@ pub struct Queued<'a> {
     load: &'a DiskLoad,
     work: Work,
     count: u64,
+    is_stream: bool,
     since: Instant,
 }
 
@@ -56,7 +65,12 @@ impl DiskLoad {
 
     pub fn enter(&self, work: Work, count: u64, now: Instant) -> Queued<'_> {
         self.state.lock().queued[work as usize] += count;
-        Queued { load: self, work, count, since: now }
+        Queued { load: self, work, count, is_stream: false, since: now }
+    }
+
+    /// A put that it may have admitted has come.
+    pub fn note_arrival(&self) {
+        self.state.lock().promised.pop_front();
     }
 
     /// Whether to begin a request that will bring such `work`. `gc_lags` is asked only in an overload.
@@ -67,11 +81,19 @@ impl DiskLoad {
         if refuses {
             state.sheds_until = Some(now + DISK_SHED_TIME);
         }
-        !refuses
+        !refuses && (work != Work::Write || state.promise(now))
     }
 }
 
 impl State {
+    /// Keeps a place for a put, if there is one.
+    fn promise(&mut self, now: Instant) -> bool {
+        while self.promised.pop_front_if(|since| *since + PROMISE_TIME <= now).is_some() {}
+        let has_place = self.streams + (self.promised.len() as u64) < cairn_disk::knob!("streams", MOST_STREAMS) as u64;
+        self.promised.extend(has_place.then_some(now));
+        has_place
+    }
+
     fn is_full(&self, work: Work) -> bool {
         let depth = if work == Work::FirstRead { FIRST_READ_DEPTH } else { LARGE_DEPTH };
         self.queued[work as usize] >= depth
@@ -91,6 +113,12 @@ impl State {
 }
 
 impl Queued<'_> {
+    /// Has it count as a streamed body too.
+    pub fn of_stream(mut self) -> Self {
+        self.load.state.lock().streams += u64::from(!std::mem::replace(&mut self.is_stream, true));
+        self
+    }
+
     /// Only a wait behind other work tells of an overload, and not one through a stall.
     pub fn finish(self, now: Instant) {
         let (timeout, mut state) = (self.load.timeout, self.load.state.lock());
@@ -109,14 +137,14 @@ impl Queued<'_> {
 
 impl Drop for Queued<'_> {
     fn drop(&mut self) {
-        self.load.state.lock().queued[self.work as usize] -= self.count;
+        let mut state = self.load.state.lock();
+        state.queued[self.work as usize] -= self.count;
+        state.streams -= u64::from(self.is_stream);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::VecDeque;
-
     use super::*;
 
     fn at(ms: u64) -> Instant {
@@ -139,6 +167,7 @@ mod tests {
                     true => queue.push_back(load.enter(work, 1, at(ms))),
                     false => refusals.push(ms),
                 }
+                load.note_arrival();
             }
             if let Some(oldest) = queue.pop_front_if(|_| works(ms)) {
                 (finished, longest) = (finished + 1, longest.max(at(ms) - oldest.since));
@@ -163,6 +192,22 @@ mod tests {
         assert_eq!(serve(Work::Write, |ms| if ms == 0 { 250 } else { 1 }, |_| true).2, [0_u64; 0]);
         let stalls = |ms| !(1000..4000).contains(&ms);
         assert_eq!(serve(Work::FirstRead, |ms| (ms % 40 == 0).into(), stalls).2, [0_u64; 0]);
+    }
+
+    #[test]
+    fn streams_are_bounded_before_any_has_waited_and_a_put_that_never_comes_loses_its_place() {
+        let load = DiskLoad::new(&Config::default());
+        let admitted = |now| (0..500).filter(|_| load.admits(Work::Write, now, || false)).count();
+        assert_eq!(admitted(at(0)), MOST_STREAMS as usize);
+        let arrive = |_| {
+            load.note_arrival();
+            load.enter(Work::Write, 1, at(1)).of_stream()
+        };
+        let mut streams = Vec::from_iter((10..MOST_STREAMS).map(arrive));
+        assert_eq!([admitted(at(1)), admitted(at(1) + PROMISE_TIME)], [0, 10]);
+        assert!(load.admits(Work::FirstRead, at(1) + PROMISE_TIME, || false));
+        streams.pop();
+        assert_eq!(admitted(at(1) + PROMISE_TIME), 1);
     }
 
     #[test]

@@ -33,7 +33,7 @@ pub static ZEROS: [u8; MIB as usize] = [0; MIB as usize];
 
 pub struct Load {
     world: Rc<World>,
-    sampler: Sampler,
+    pub sampler: RefCell<Sampler>,
     /// Requests go to the nodes up to this one.
     doors: u32,
     /// The live keys, by popularity.
@@ -55,6 +55,17 @@ pub struct Load {
 
 /// Apart from the simulator's dice, so that two builds meet the same requests.
 pub type Random = Xoshiro256PlusPlus;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Call {
+    Get,
+    Put,
+    Delete,
+    Create,
+    Part,
+    Complete,
+    Abort,
+}
 
 /// The node that a request goes to.
 type Door = Arc<Coordinator>;
@@ -89,7 +100,7 @@ impl Load {
     pub fn new(world: Rc<World>, workload: &Workload, doors: u32) -> Self {
         let (ranks, sizes, spare_sizes, displaced, serial, right_of_way, latencies) =
             Default::default();
-        let sampler = workload.sampler();
+        let sampler = workload.sampler().into();
         Self {
             world,
             sampler,
@@ -125,7 +136,7 @@ impl Load {
     pub async fn age(&self, objects: u64, random: &mut Random) {
         let replace = |_| {
             let (key, size_bytes) = (self.next_serial(), self.next_size(random));
-            let rank = self.sampler.displaced_rank(random);
+            let rank = self.sampler.borrow().displaced_rank(random);
             async move {
                 self.put_patiently(key, size_bytes).await;
                 self.take_rank(rank, key, size_bytes);
@@ -164,7 +175,8 @@ impl Load {
 
     /// Makes the next request of the workload, and says whether it was served.
     async fn request(&self, random: &mut Random) -> bool {
-        match self.sampler.choice(random) {
+        let choice = self.sampler.borrow().choice(random);
+        match choice {
             Choice::Get { rank } => self.get(rank).await,
             Choice::Overwrite { rank } => self.overwrite(rank, random).await,
             Choice::Turnover if self.displaced.borrow().is_empty() => self.displace(random).await,
@@ -192,7 +204,7 @@ impl Load {
     fn next_size(&self, random: &mut Random) -> u64 {
         let mut spare = self.spare_sizes.borrow_mut();
         match spare.len() {
-            ..SPARE_SIZES => self.sampler.size_bytes(random),
+            ..SPARE_SIZES => self.sampler.borrow().size_bytes(random),
             len => spare.swap_remove(random.random_range(0..len)),
         }
     }
@@ -212,7 +224,7 @@ impl Load {
         let (key, size_bytes) = (self.next_serial(), self.next_size(random));
         let is_put = self.put(key, size_bytes).await;
         if is_put {
-            self.take_rank(self.sampler.displaced_rank(random), key, size_bytes);
+            self.take_rank(self.sampler.borrow().displaced_rank(random), key, size_bytes);
         } else if self.retries.get() {
             self.spare_sizes.borrow_mut().push(size_bytes);
         }
@@ -233,7 +245,7 @@ impl Load {
     async fn delete_displaced(&self) -> bool {
         let Some(key) = self.displaced.borrow_mut().pop_front() else { return true };
         let bucket = self.world.bucket.clone();
-        let deleted = self.ask(Node::admits_write, async move |node| {
+        let deleted = self.ask(Call::Delete, async move |node| {
             node.delete(&bucket, &key.to_string()).await
         });
         // Or an overloaded cluster would grow fuller than it was meant to be.
@@ -265,11 +277,11 @@ impl Load {
     async fn put(&self, key: u64, size_bytes: u64) -> bool {
         let (bucket, began) = (self.world.bucket.clone(), executor::now());
         let tag = (u128::from(key) << 64 | u128::from(self.next_serial())).to_le_bytes();
-        let upload = self.sampler.upload_for(size_bytes);
+        let upload = self.sampler.borrow().upload_for(size_bytes);
         if let Upload::InParts { part_bytes, at_once } = upload {
             return self.put_in_parts(key, tag, size_bytes, part_bytes, at_once).await.is_some();
         }
-        let done = self.ask(Node::admits_write, async move |node| {
+        let done = self.ask(Call::Put, async move |node| {
             send(node.put(&bucket, &key.to_string(), size_bytes), tag, size_bytes).await
         });
         if done.await.is_none() {
@@ -297,14 +309,14 @@ impl Load {
         let address = || (self.world.bucket.clone(), key.to_string());
         let (bucket, name) = address();
         let create = async move |node: Door| node.create_upload(&bucket, &name, METADATA).await;
-        let id = self.ask(Node::admits_write, create).await?;
+        let id = self.ask(Call::Create, create).await?;
         let put_part = async |(number, offset): (u16, u64)| {
             let ((bucket, name), began) = (address(), executor::now());
             let bytes = part_bytes.min(size_bytes - offset);
             let put = async move |node: Door| {
                 send(node.put_part(&bucket, &name, id, number, bytes).await?, tag, bytes).await
             };
-            self.ask(Node::admits_write, put).await.ok_or(())?;
+            self.ask(Call::Part, put).await.ok_or(())?;
             self.latencies.borrow_mut().large_puts.push(executor::now() - began);
             Ok::<_, ()>((number, tag))
         };
@@ -314,19 +326,19 @@ impl Load {
             let complete = async move |node: Door| {
                 node.complete_upload(&bucket, &name, id, &parts, tag, |_| METADATA).await
             };
-            if self.ask(Node::admits_write, complete).await.is_some() {
+            if self.ask(Call::Complete, complete).await.is_some() {
                 return Some(());
             }
         }
         let (bucket, name) = address();
         let abort = async move |node: Door| node.abort_upload(&bucket, &name, id).await;
-        self.ask(Node::admits_write, abort).await;
+        self.ask(Call::Abort, abort).await;
         None
     }
 
     async fn get(&self, rank: usize) -> bool {
         let (bucket, key, began) = (self.world.bucket.clone(), self.key_at(rank), executor::now());
-        let got = self.ask(Node::admits_read, async move |node| {
+        let got = self.ask(Call::Get, async move |node| {
             let mut object = match node.get(&bucket, &key.to_string(), ByteRange::ALL.into()).await
             {
                 Err(Error::NoSuchKey) => return Ok(None),
@@ -358,11 +370,12 @@ impl Load {
     /// `None`, and counted, if it fails or is not admitted.
     async fn ask<T: 'static>(
         &self,
-        admits: fn(&Node) -> bool,
+        call: Call,
         request: impl AsyncFnOnce(Door) -> Result<T, Error> + 'static,
     ) -> Option<T> {
         let machine = self.world.machine(NodeId(dice::within(1..=self.doors)));
         let answer = machine.perform(move |host| async move {
+            let admits = if call == Call::Get { Node::admits_read } else { Node::admits_write };
             match admits(host.node()) {
                 true => request(host.coordinator().clone()).await,
                 false => Err(Error::Overloaded),
@@ -373,7 +386,7 @@ impl Load {
         match answer {
             Ok(_) => latencies.served += 1,
             Err(Error::Overloaded) => latencies.refusals += 1,
-            Err(ref error) => *latencies.failures.entry(error.to_string()).or_default() += 1,
+            Err(ref error) => *latencies.failures.entry(format!("{call:?}: {error}")).or_default() += 1,
         }
         answer.ok()
     }

@@ -85,6 +85,9 @@ struct Args {
     /// The same for the caches on flash
     #[arg(long, default_value_t = 0.0)]
     flash_percent: f64,
+    /// Keep each disk's log in so many extents on flash. Ten are 1% of a disk of 4 or 8 GiB
+    #[arg(long, value_name = "EXTENTS", default_value_t = 0)]
+    flash_log: u32,
     /// First replace this share of the objects, as fast as the disks allow
     #[arg(long, default_value_t = 0)]
     age_percent: u64,
@@ -197,7 +200,15 @@ async fn run(mut args: Args) -> Result<(), Violation> {
     if args.trash_day_seconds.is_some() {
         keep_a_trash_bin(&world).await;
     }
-    for (nth, &(rate, seconds)) in (1..).zip(&args.phases) {
+    for nth in 1.. {
+        if nth > args.phases.len() {
+            let Some(more) = fork_variants() else { break };
+            let objects = args.workload.objects;
+            args = Args::parse_from(std::env::args().chain(more));
+            args.workload.objects = objects;
+            load.sampler.replace(args.workload.sampler());
+        }
+        let (rate, seconds) = args.phases[nth - 1];
         load.retries.set(!args.no_retries);
         if args.restart_before == Some(nth) {
             restart(&world).await?;
@@ -220,6 +231,37 @@ async fn run(mut args: Args) -> Result<(), Violation> {
         clones.iter().for_each(|clones| clones.print_disks());
     }
     Ok(())
+}
+
+/// Each line of the file `VARIANTS` is a report's path, switches, and further options.
+#[expect(unsafe_code, reason = "an experiment")]
+fn fork_variants() -> Option<Vec<String>> {
+    use std::io::BufRead;
+    use std::os::fd::IntoRawFd;
+    let path = std::env::var("VARIANTS").ok()?;
+    // SAFETY: there is one thread, and the descriptors are this process's own.
+    unsafe {
+        std::env::remove_var("VARIANTS");
+        let mut running = 0;
+        for line in std::io::BufReader::new(std::fs::File::open(path).ok()?).lines() {
+            let mut words = line.ok()?.split_whitespace().map(String::from).collect::<Vec<_>>().into_iter();
+            let (report, knobs) = words.next().zip(words.next())?;
+            if running >= cairn_disk::knob!("jobs", 1) {
+                libc::wait(std::ptr::null_mut());
+                running -= 1;
+            }
+            running += 1;
+            if libc::fork() == 0 {
+                let file = std::fs::File::create(report).ok()?.into_raw_fd();
+                libc::dup2(file, 1);
+                libc::dup2(file, 2);
+                cairn_disk::knobs::set(&knobs);
+                return Some(words.collect());
+            }
+        }
+        while libc::wait(std::ptr::null_mut()) > 0 {}
+        libc::_exit(0);
+    }
 }
 
 async fn restart(world: &Rc<World>) -> Result<(), Violation> {
@@ -342,6 +384,9 @@ fn layout(args: &Args, live_bytes: u64) -> Layout {
         },
         ..Layout::plain(args.nodes)
     };
+    layout.keep_logs_on_flash(args.flash_log);
+    // The default is for a node of twelve disks.
+    layout.config.flash_write_bytes_per_second = layout.config.flash_write_bytes_per_second * args.disks as u64 / 12;
     layout.weather.delay = Duration::from_micros(400);
     // Clones are opened just before they are measured.
     layout.store.rotational = args.cloned;

@@ -106,6 +106,16 @@ pub fn print_disks(world: &World, disk_bytes: u64, readings: &[Reading]) {
         gained(|it| it.moved_bytes) / put_bytes,
         gained(|it| it.io.written_bytes) / put_bytes,
     );
+    if after.mean(|it| it.flash.extents.into()) > 0.0 {
+        let backlogs = readings.iter().flat_map(|it| &it.stores).map(|it| it.flash.backlog_percent);
+        println!(
+            "  log on flash: {:.2} moved to the platter for each byte put; backlog of up to {}%; \
+             {:.1} spills a disk",
+            gained(|it| it.flash.moved_bytes) / put_bytes,
+            backlogs.max().unwrap_or(0),
+            gained(|it| it.flash.spills),
+        );
+    }
     let extent_bytes = u64::from(world.layout.geometry.extent_bytes);
     let free = |reading: &Reading| reading.mean(|it| u64::from(it.free_extents) * extent_bytes);
     let free: Vec<_> = readings.iter().map(|it| format!("{:.1}", percent(free(it)))).collect();

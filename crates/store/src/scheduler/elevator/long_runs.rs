@@ -15,19 +15,20 @@ use super::Elevator;
 use super::queue::{Class, Queue, Waiting};
 use crate::tuning::{
     AGE_BONUS, AWAITED_GAP, BACKGROUND_BYTES, BACKGROUND_DEADLINE, BACKGROUND_RUNS, BODY_DEADLINE,
-    BULK_DEADLINE, CANDIDATES, COPY_HANDICAP, FIRST_READ_WAIT, FOLLOWING_BONUS, FOLLOWING_BYTES,
+    BULK_DEADLINE, CANDIDATES, COPY_AGEING, COPY_HANDICAP, FIRST_READ_WAIT, FOLLOWING_BONUS, FOLLOWING_BYTES,
     GATHER_BYTES, GATHER_HANDICAP, GC_DEADLINE, HANDICAP, LATE_PERCENT, LAZY_DEADLINE,
     LEAST_BODY_GAP, ROOM_URGENCY, SCRUB_DEADLINE, SCRUB_HANDICAP, STARVING_AFTER,
 };
 
 /// The classes of long runs, how long each may be passed over, and what is added to its seeks.
-const CLASSES: [(Class, Duration, Duration); 6] = [
+const CLASSES: [(Class, Duration, Duration); 7] = [
     (Class::Body, BODY_DEADLINE, Duration::ZERO),
     (Class::Bulk, BULK_DEADLINE, Duration::ZERO),
     (Class::Background, BACKGROUND_DEADLINE, COPY_HANDICAP),
     (Class::Gc, GC_DEADLINE, HANDICAP),
     (Class::Scrub, SCRUB_DEADLINE, SCRUB_HANDICAP),
     (Class::Lazy, LAZY_DEADLINE, HANDICAP),
+    (Class::Intake, BACKGROUND_DEADLINE, COPY_HANDICAP),
 ];
 
 /// A long run that could go next.
@@ -83,7 +84,7 @@ impl Elevator {
     }
 
     fn is_first_read_due(&self) -> bool {
-        self.queue(Class::First).since().is_some_and(|since| self.now >= since + FIRST_READ_WAIT)
+        self.queue(Class::First).since().is_some_and(|since| self.now >= since + cairn_disk::knob_ms!("fwait", FIRST_READ_WAIT.as_millis()))
     }
 
     /// A run that fits between no two commits would never go, so an overdue one gives way once.
@@ -103,7 +104,7 @@ impl Elevator {
         let judge = |(class, deadline, _)| {
             let queue = self.queue(class);
             let (since, urgency) = (queue.since()?, urgency(queue));
-            let is_starving = self.now >= since + (deadline + STARVING_AFTER) / urgency;
+            let is_starving = self.now >= since + (deadline + cairn_disk::knob_ms!("starve", STARVING_AFTER.as_millis())) / urgency;
             let deadline: Duration = deadline / urgency;
             let gap = match class {
                 // A backlog of bodies gets a growing share, or it would never drain on a busy disk.
@@ -131,17 +132,22 @@ impl Elevator {
                 && queue.bytes < GATHER_BYTES
                 && queue.waiting.front().is_some_and(|it| it.io.activity == Activity::Gc);
             let handicap = handicap + if is_gathering { GATHER_HANDICAP } else { Duration::ZERO };
-            let is_copy = class == Class::Background;
-            let leads = queue.leads(if is_copy { 1 } else { CANDIDATES });
+            let is_copy = matches!(class, Class::Background | Class::Intake);
+            let handicap = if is_copy { cairn_disk::knob_ms!("hcopy", COPY_HANDICAP.as_millis()) } else { handicap };
+            let handicap = if class == Class::Scrub { cairn_disk::knob_ms!("hscrub", SCRUB_HANDICAP.as_millis()) } else { handicap };
+            let leads = queue.leads(if class == Class::Background && cairn_disk::knob!("csort", 1) == 0 { 1 } else { CANDIDATES });
             leads.map(move |(lead, Waiting { span, since, .. })| {
                 let follows = class.reads() && (head..head + FOLLOWING_BYTES).contains(&span.start);
                 let way = match follows {
                     true => -FOLLOWING_BONUS.as_secs_f64(),
                     false => self.seek_time(span.start).as_secs_f64(),
                 };
-                // A rebuild's queue is always long, so its age says nothing.
-                let since = if is_copy { queue.served_at.max(*since) } else { *since };
-                let waited = self.now.saturating_sub(since).div_duration_f64(deadline);
+                let age = |since| self.now.saturating_sub(since).div_duration_f64(deadline);
+                // A rebuild's queue is always long, so its age says little.
+                let waited = match is_copy {
+                    true => age(queue.served_at.max(*since)).max(age(*since) / COPY_AGEING),
+                    false => age(*since),
+                };
                 let cost = way + handicap.as_secs_f64() - AGE_BONUS.as_secs_f64() * waited;
                 (Choice { class, lead, continues: follows && class == Class::Bulk }, cost)
             })
@@ -154,23 +160,28 @@ impl Elevator {
         best.map(|(run, _)| run)
     }
 
-    /// How many background reads go to the drive together.
-    pub(super) fn background_runs(&self) -> usize {
-        let mut bytes = 0;
-        let reads = self.queue(Class::Background).waiting.iter().take(BACKGROUND_RUNS);
-        let fitting = reads.take_while(|read| {
+    /// The requests that go to the drive for `run`, each with its neighbours. A short background read
+    /// takes along those that are nearest to it.
+    pub(super) fn leads_of(&self, run: Choice) -> impl Iterator<Item = &Waiting> {
+        let waiting = &self.queue(run.class).waiting;
+        let lead = &waiting[run.lead];
+        let candidates = if run.class == Class::Background { CANDIDATES } else { 0 };
+        let others = waiting.iter().take(candidates).filter(|it| it.io.id != lead.io.id);
+        let mut others = Vec::from_iter(others);
+        if cairn_disk::knob!("csort", 1) > 0 { others.sort_by_key(|it| it.span.start.abs_diff(lead.span.start)); }
+        let mut bytes = lead.span.end - lead.span.start;
+        let fitting = others.into_iter().take(BACKGROUND_RUNS - 1).take_while(move |read| {
             bytes += read.span.end - read.span.start;
             bytes <= BACKGROUND_BYTES
         });
-        fitting.count().max(1)
+        std::iter::once(lead).chain(fitting)
     }
 
     /// By how much `run` would put off a commit, with the way back to the log.
     pub(super) fn run_cost(&self, run: Choice) -> Duration {
         let (queue, timings) = (self.queue(run.class), &self.drive.timings);
         if run.class == Class::Background {
-            let reads = queue.waiting.iter().take(self.background_runs());
-            return reads.map(|read| self.drive.cost(&read.span)).sum();
+            return self.leads_of(run).map(|read| self.drive.cost(&read.span)).sum();
         }
         queue.span_from(run.lead).map_or(Duration::ZERO, |span| {
             (self.drive.cost(&span) + timings.seek(span.end, self.log_offset))

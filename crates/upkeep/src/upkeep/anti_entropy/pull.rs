@@ -16,7 +16,7 @@ use crate::counters::Event;
 use crate::entry::{counts, holds};
 use crate::jobs::{Blocker, Job};
 use crate::message::{Answer, Question, Refusal};
-use crate::policy::{Direction, Share};
+use crate::policy::{Direction, Intake, Share};
 use crate::replica::Unreadable;
 use crate::turns::Turns;
 use crate::upkeep::Host;
@@ -271,12 +271,8 @@ impl Pull<'_> {
         // A link writes only metadata, for which a window is ample.
         let size_bytes = if is_linked { node.config.window_bytes } else { stat.size_bytes() };
         let joining = self.is_joining(partition);
-        if joining && size_bytes > 0 && replica.store.seeks() {
-            // What cannot fit is refused at once, so that the move soon goes to another disk.
-            drop(self.claim_room(size_bytes, joining)?);
-            let slack_bytes = || replica.store.slack_bytes();
-            let turn = self.disk.intake.wait(&*node.env.runtime, size_bytes, slack_bytes);
-            self.job.wait(Blocker::Gc, turn).await;
+        if size_bytes > 0 && replica.store.seeks() {
+            self.await_intake(size_bytes, joining).await?;
         }
         let _room = (size_bytes > 0).then(|| self.claim_room(size_bytes, joining)).transpose()?;
         let turn =
@@ -299,6 +295,25 @@ impl Pull<'_> {
                 self.job.add_bytes(size_bytes);
             }),
         }
+    }
+
+    /// Paces a hard disk's copies that free nothing, and those that would fill its log's flash.
+    async fn await_intake(&self, size_bytes: u64, joining: bool) -> Result<(), Refusal> {
+        let (node, store) = (&self.host.node, &self.disk.replica.store);
+        let passes_flash = size_bytes <= node.config.window_bytes && store.flash_backlog_percent() > 0;
+        if joining {
+            // What cannot fit is refused at once, so that the move soon goes to another disk.
+            drop(self.claim_room(size_bytes, joining)?);
+        } else if !passes_flash {
+            return Ok(());
+        }
+        let slack_bytes = || {
+            let of_flash = passes_flash.then(|| Intake::slack_of_flash(store.flash_backlog_percent()));
+            of_flash.into_iter().chain(joining.then(|| store.slack_bytes())).min().unwrap_or(0)
+        };
+        let turn = self.disk.intake.wait(&*node.env.runtime, size_bytes, slack_bytes);
+        self.job.wait(Blocker::Gc, turn).await;
+        Ok(())
     }
 
     /// Counts the copies under way too, or all of them would be let into the same last room.
