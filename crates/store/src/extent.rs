@@ -297,6 +297,11 @@ impl Extents {
 
     pub fn remove_owner(&mut self, chunk: &Chunk, geometry: &Geometry) {
         self.release(chunk.place);
+        self.count_again(chunk, geometry);
+    }
+
+    /// Forgets one of the owners that are known to share `chunk`. If it stays, it counts in full.
+    pub fn count_again(&mut self, chunk: &Chunk, geometry: &Geometry) {
         if self.sharing.remove_owner(chunk) {
             let bytes = u64::from(chunk.footprint(geometry));
             self.get_mut(chunk.place.extent).shared_bytes -= bytes;

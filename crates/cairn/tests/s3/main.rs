@@ -108,6 +108,11 @@ fn a_copy_onto_itself_undoes_no_other_write() {
 }
 
 #[test]
+fn new_metadata_writes_no_bytes_of_a_long_object() {
+    run("new_metadata", &cluster(&["--disks", "1", "--disk-size", "1GiB"]));
+}
+
+#[test]
 fn an_upload_ends_only_once() {
     run("races.EndingAnUpload", &cluster(&[]));
 }

@@ -7,6 +7,7 @@ pub mod completion;
 pub mod copies;
 pub mod in_force;
 pub mod multipart;
+mod onto_itself;
 pub mod put;
 pub mod tags;
 pub mod versions;

@@ -16,6 +16,7 @@ use super::claim::{Claim, Write};
 use super::conditional::blind_to_markers;
 use super::copies::RunningCopy;
 use super::dating::Dating;
+use super::onto_itself::Body;
 use super::put_stream::PutStream;
 use super::versions::Placement;
 use crate::key::{self, Kind, Tagged};
@@ -301,7 +302,7 @@ impl Put {
     ) -> Result<ObjectInfo, Error> {
         let _waiting = self.waits();
         let (key, body) = self.finish(0).await?;
-        let (undated, body) = (self.undated(etag), (body, self.size_bytes));
+        let (undated, body) = (self.undated(etag), Body::Copied(body, self.size_bytes));
         self.confine(self.coordinator.replace_with_copy(&key, source, undated, body, metadata))
             .await
     }

@@ -1,4 +1,4 @@
-//! Changing an object's tags, and copying it onto itself.
+//! Changing an object's tags.
 //!
 //! Tags are part of an object's metadata, which to the cluster is opaque. A change of them is a
 //! conditional write of the object that links its bytes. So whatever keeps a failed write from
@@ -22,9 +22,7 @@ use super::quorum_read::Goal;
 use super::{Object, alone};
 use crate::key::{self, Tagged};
 use crate::message::Source;
-use crate::{
-    Address, ByteRange, Coordinator, Error, ObjectInfo, Read, VersionId, lasting_attributes,
-};
+use crate::{Address, ByteRange, Coordinator, Error, ObjectInfo, Read, VersionId};
 
 /// All that an object has beside its bytes and attributes.
 pub struct Description {
@@ -77,47 +75,6 @@ impl Coordinator {
         now.filter(|now| !now.is_damaged() && now.version.step == 0)
             .filter(|now| !now.version.is_same_write(version))
             .is_some_and(|now| now.version > version && now.version.epoch >= epoch.0)
-    }
-
-    /// Writes `body`, which is a copy of `source` and may be framed otherwise, if `key` still has
-    /// that. It asks for the same bytes and not for the same version, or changes of tags could starve it.
-    pub(super) async fn replace_with_copy(
-        self: &Arc<Self>,
-        key: &Key,
-        source: &ObjectInfo,
-        undated: Attributes,
-        (body, size_bytes): (Source, u64),
-        metadata: impl FnOnce(Description) -> Option<Bytes>,
-    ) -> Result<ObjectInfo, Error> {
-        let mut proposer = Proposer::prepare_to_check(self, key).await?;
-        proposer.await_date().await?;
-        let Object { info, metadata: now, .. } =
-            self.open_subject(&Subject::Current(key.clone()), ByteRange::Nothing.into()).await?;
-        let untagged = |it: &ObjectInfo| {
-            let put = (it.version_id, it.version.epoch, it.version.counter, it.version.writer);
-            (put, it.size_bytes, lasting_attributes(it.attributes))
-        };
-        if untagged(&info) != untagged(source) {
-            return Err(Error::ConditionFailed { exists: !info.is_marker() });
-        }
-        let now = Description { metadata: now, tags_apart: self.tags_apart(key, &info).await? };
-        let metadata = metadata(now).ok_or(Error::Damaged)?;
-        let (mut version_id, mut version) = (VersionId::Null, next_step(info.version));
-        if self.has_versions(key) {
-            let is_same = |now: Option<&ObjectInfo>| now == Some(&info);
-            let (placement, _) = self.place_if(&mut proposer, &is_same).await?;
-            (version_id, version) = (placement.id, placement.version);
-        }
-        let attributes = self
-            .attributes_of_claim(key, version_id, undated, proposer.dating(Some(&info)))
-            .await?;
-        propose(
-            proposer,
-            ObjectInfo { version, size_bytes, attributes, version_id },
-            metadata,
-            body,
-        )
-        .await
     }
 
     /// Like [`get`](Self::get), with the object's [`Description::tags_apart`].

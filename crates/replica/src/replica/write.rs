@@ -168,6 +168,12 @@ impl Handler<'_> {
                 self.replica.make_room(metadata_bytes);
                 Box::pin(self.link(header, vec![*other], Handle::link_when_full)).await
             }
+            Source::SharedBeside(other, body_bytes) => {
+                let size_bytes = body_bytes.saturating_add(metadata_bytes);
+                self.require_room_to_replace(&key, size_bytes).await?;
+                self.replica.make_room(size_bytes);
+                Box::pin(self.link(header, vec![*other], Handle::link_beside)).await
+            }
             Source::Nothing => {
                 Box::pin(self.link(header, Vec::new(), Handle::link_when_full)).await
             }

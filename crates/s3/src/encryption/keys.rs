@@ -52,6 +52,23 @@ impl Keys {
         Box::pin(self.seal(bucket, name, asked, Key::generate())).await
     }
 
+    /// The same for an object that keeps the stored bytes of one with `envelope`. `None` if it must not,
+    /// as it is to be under another key: the old envelope would stay on the disks, and still open them.
+    pub(crate) async fn sealing_in_place(
+        &self,
+        bucket: &Bucket,
+        name: &str,
+        asked: &Asked,
+        envelope: Option<Envelope>,
+    ) -> S3Result<Option<Sealing>> {
+        let anew = self.sealing(bucket, name, asked.clone()).await?;
+        if anew.envelope().map(|it| it.scope) != envelope.map(|it| it.scope) {
+            return Ok(None);
+        }
+        let key = self.open(envelope.as_ref(), asked).await;
+        Ok(key.ok().map(|key| Sealing::of_new(self.coordinator.node(), bucket, envelope.zip(key))))
+    }
+
     async fn seal(&self, bucket: &Bucket, name: &str, asked: Asked, key: Key) -> S3Result<Sealing> {
         self.require_level().await?;
         let (scope, wrapper) = match asked {

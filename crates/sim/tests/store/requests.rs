@@ -128,6 +128,23 @@ fn linked_chunks_take_their_room_once_wherever_they_are_moved() {
 }
 
 #[test]
+fn chunks_that_are_linked_beside_their_owner_count_for_each_until_the_disk_is_full() {
+    let disk = Fixture::new(64);
+    let link = |name: &str| {
+        disk.wait(disk.store.link_beside(header(name, 1), vec![(key("first"), version(1))]))
+    };
+    disk.put("first", 1, &body(0, 50_000)).unwrap();
+    link("second").unwrap();
+    assert_eq!(disk.store.stats().used_bytes / 50_000, 2);
+    let refusal = (0..1000).find_map(|number| link(&number.to_string()).err());
+    assert_eq!(refusal, Some(Error::Full));
+    let stats = disk.store.stats();
+    assert!(stats.used_bytes <= stats.capacity_bytes && stats.put_bytes == 50_000, "{stats:?}");
+    disk.delete("first", 2).unwrap();
+    assert_eq!(disk.get("second"), Ok(Some(body(0, 50_000))));
+}
+
+#[test]
 fn a_stalled_reader_and_a_stalled_upload_keep_their_bytes_and_hold_up_nothing() {
     let disk = Fixture::new(48);
     let (read, uploaded) = (body(0, 50_000), body(1, 50_000));

@@ -72,6 +72,16 @@ impl Handle {
         })
     }
 
+    /// Like [`link`](Self::link), for `parts` that will stay. It needs and takes the room of a copy, as
+    /// the bytes count twice after a restart, and are there twice on a disk that replaces this one.
+    pub fn link_beside(&self, header: Header, parts: Vec<(Key, Version)>) -> Pending<Written> {
+        self.request(|store| {
+            let upload = store.new_upload(0, Priority::Foreground);
+            store.charge_links(upload);
+            store.commit(upload, Vec::new(), header, parts)
+        })
+    }
+
     /// Gives the object at `from` another key or version, damaged or not, and reads none of it. A fault
     /// that passes later then leaves it whole. Of its own version it replaces only the record of a loss.
     ///

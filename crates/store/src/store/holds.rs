@@ -45,6 +45,8 @@ pub struct Upload {
     pub unreserved_bytes: u64,
     /// What it added to [`Holds::committed_bytes`].
     pub committed_bytes: u64,
+    /// The chunks that it links take room for it too, as if it had a copy of them.
+    pub pays_for_links: bool,
     /// Its last chunk, with the metadata, is in the log.
     pub complete: bool,
     /// Garbage collection found that one of its chunks had rotted.

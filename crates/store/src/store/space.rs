@@ -124,6 +124,13 @@ impl Store {
         Ok(())
     }
 
+    /// Has an upload admitted and counted as if it copied what it links.
+    pub fn charge_links(&mut self, upload: HoldId) {
+        if let Some(state) = self.holds.upload(upload) {
+            state.pays_for_links = true;
+        }
+    }
+
     /// Has an upload with no body admitted, however full the disk is.
     pub fn waive_admission(&mut self, upload: HoldId) {
         if let Some(state) = self.holds.upload(upload) {

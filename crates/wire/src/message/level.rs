@@ -94,6 +94,7 @@ impl Source {
             | Self::Nothing
             | Self::Lost(..)
             | Self::SharedIfRoom(..) => Level::FIRST,
+            Self::SharedBeside(..) => Level::FOURTH,
         }
     }
 }

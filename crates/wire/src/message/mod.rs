@@ -73,7 +73,10 @@ impl Call {
             op,
             Op::Commit {
                 content: Content::Object {
-                    body: Source::Parts(..) | Source::Shared(..) | Source::SharedIfRoom(..),
+                    body: Source::Parts(..)
+                        | Source::Shared(..)
+                        | Source::SharedIfRoom(..)
+                        | Source::SharedBeside(..),
                     ..
                 },
                 ..

@@ -166,6 +166,8 @@ pub enum Source {
     Lost(u64),
     /// Like `Shared`, but this one disk refuses it if the metadata would use its headroom.
     SharedIfRoom(Box<(Key, Version)>, DiskId),
+    /// Like `Shared`, but the other stays. So its bytes, which are so many, need room as in a put.
+    SharedBeside(Box<(Key, Version)>, u64),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

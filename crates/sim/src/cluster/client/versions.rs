@@ -168,13 +168,23 @@ impl Client {
         let name = name.to_owned();
         self.ask(async move |client, node| {
             let source = node.get(&client.bucket, &name, ByteRange::Nothing.into()).await?.info;
-            let value = client.world.history.new_value(source.size_bytes);
-            let put = node.put(&client.bucket, &name, value.size_bytes).with_lock(client.lock);
-            let put = send_body(put, value.bytes(0..value.size_bytes)).await?;
+            let (value, put) = if client.links(&node) {
+                (client.world.history.new_value_like(Value::of(&source)), None)
+            } else {
+                let value = client.world.history.new_value(source.size_bytes);
+                let put = node.put(&client.bucket, &name, value.size_bytes).with_lock(client.lock);
+                (value, Some(send_body(put, value.bytes(0..value.size_bytes)).await?))
+            };
             let action =
                 Action::PutIf(Condition::Is(Value::of(&source).id), value.id, Outcome::Unknown);
             let copy = async |test: &cairn_cluster::Condition| {
                 let metadata = |_| test(Some(&source)).then(|| value.metadata());
+                let Some(put) = put else {
+                    let (address, attributes) =
+                        ((&*client.bucket, &*name), (value.etag(), client.lock));
+                    let link = node.link_over(address, &source, attributes, metadata).await;
+                    return link.inspect(|_| trace::count("acknowledged links of versions"));
+                };
                 put.commit_over(&source, value.etag(), metadata).await
             };
             client

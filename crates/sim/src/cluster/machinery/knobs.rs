@@ -24,6 +24,7 @@ pub const NAMES: &[&str] = &[
     "gap_ms",
     "index_cache",
     "keys",
+    "links",
     "loss",
     "memtable",
     "never_restored",
