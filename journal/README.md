@@ -92,6 +92,7 @@ that passed all its tests could still lose data.
 | [Fencing recovery off](fencing-recovery-off.md) | The guards against restores moved behind a gate, and 300 seeds kept their traces. One module for all of them would have been an import cycle. |
 | [The console](the-console.md) | Objects are shown through short-lived signed links, and never as pages. |
 | [A manual](a-manual.md) | The docs went from 50,600 words to half of that. [The protocol's corner cases](corner-cases-of-the-protocol.md) and [what the checks allow](what-the-checks-allow.md) moved here. |
+| [New metadata links the bytes](linking-on-new-metadata.md) | A copy onto itself leaves the bytes in place wherever that gives the same answers. Versions that share them count in full. |
 | [Moving in](moving-in.md) | An import replays each key's history from two listings and a record of its own writes. It has the new bucket to itself. |
 | [Copying a cluster across](copying-a-cluster-across.md) | Data of 8f6f3dc is copied over S3 by a script, as rclone lost tags, checksums and some keys. |
 | [A Debian package](a-debian-package.md) | A template unit that is named after its node and never formats. Examples for nginx and HAProxy. |

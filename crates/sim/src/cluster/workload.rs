@@ -74,7 +74,7 @@ impl Workload {
             (Request::List, dice::one_of([0, 0, 1])),
             (Request::SetTags, tags),
             (Request::GetTags, tags),
-            (Request::CopyOntoItself, tags / 2),
+            (Request::CopyOntoItself, knobs::number("copies", (tags / 2) as f64) as usize),
             (Request::InPassingBucket, dice::one_of([0, 0, 0, 0, 6])),
         ];
         Self {

@@ -16,6 +16,7 @@ pub type Forced = (String, Vec<f64>);
 pub const NAMES: &[&str] = &[
     "behind_ms",
     "clients",
+    "copies",
     "drive_ms",
     "drives",
     "fault_ms",
