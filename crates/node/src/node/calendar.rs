@@ -2,9 +2,9 @@
 //!
 //! The nodes' [clocks](super::clock) may all follow one source, and that may go wrong. So each node
 //! [counts](TimeCount) the time on its steady clock, saves the count, and after a restart takes what the
-//! others have counted meanwhile. Whatever destroys waits for both the clocks and the count.
+//! others have counted meanwhile. Whatever destroys waits for both the clocks and the counts of most nodes.
 //!
-//! The count begins with the cluster, and stands still while all nodes are off. Only an operator
+//! The count begins with the cluster, and stands still while most nodes are off. Only an operator
 //! [moves it](Node::accept_time). Deleting late is always allowed.
 
 use std::sync::Arc;
@@ -13,16 +13,20 @@ use std::time::Duration;
 
 use cairn_map::{Day, Level, Rule};
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::clock::{CLOCKS, ClusterTime, MANY_CLOCKS, MAX_LEAD_MS};
 use crate::message::{Reply, Request, TimeCount};
-use crate::{Error, Instant, Node, OperationError};
+use crate::{Config, Error, Instant, Node, OperationError};
 
 /// A count that is this close to the clocks has nothing to learn from other nodes.
 const IN_STEP_MS: u64 = 250;
 const NODES_AT_ONCE: usize = 256;
+/// The counts of all nodes are kept for so long for each of them. That bounds a node's calls for counts
+/// in a cluster of any size.
+const CENSUS_LASTS_FOR_EACH_NODE: Duration = Duration::from_millis(100);
 
 /// A time that has surely come. Only [`Node::trusted_time`] makes one.
 #[derive(Debug, Clone, Copy)]
@@ -61,11 +65,24 @@ pub(super) struct Reading {
     pub has_heard_a_count: bool,
 }
 
+/// What the other nodes' counts are asked for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    /// This node's is out of step with the clocks. Any answer may help.
+    Learn,
+    /// Most nodes must answer.
+    Destroy,
+}
+
 /// What one node knows of the time.
 #[derive(Default)]
 pub struct Calendar {
     count: Mutex<Option<(TimeCount, Instant)>>,
     last: Mutex<Option<Reading>>,
+    /// The other nodes' counts when most last answered, and when that was.
+    census: Mutex<Option<(Vec<TimeCount>, Instant)>>,
+    /// Locked while they are asked for whatever destroys. It has when that last failed.
+    for_destroying: tokio::sync::Mutex<Option<Instant>>,
     /// Whether this process has found the cluster to be new.
     may_begin: AtomicBool,
     /// The count should be saved now.
@@ -76,19 +93,47 @@ pub struct Calendar {
 
 impl Node {
     /// Reads the clocks of a few nodes, and holds them against this node's count.
+    pub async fn check_time(self: &Arc<Self>) -> Result<ClusterTime, Error> {
+        let clocks = if self.time_count().is_current { CLOCKS } else { MANY_CLOCKS };
+        Ok(self.read_time(clocks).await?.time)
+    }
+
+    /// The same, and holds them against the counts of most nodes too.
     pub async fn trusted_time(self: &Arc<Self>) -> Result<TrustedTime, Error> {
         let obeys = |rule| self.peek_map().obeys(rule);
         let day = self.agreed_day().await;
-        let clocks = if self.time_count().is_current { CLOCKS } else { MANY_CLOCKS };
-        let shown_ms = self.read_time(clocks).await?.time.earliest_ms;
+        let shown = self.check_time().await?;
+        let shown_ms = shown.earliest_ms;
         let now_ms = if !obeys(Rule::ExpiryByClusterTime) || !obeys(Rule::RetentionByClusterTime) {
             self.env.runtime.wall_ms()
         } else if !obeys(Rule::ExpiryByTheCount) {
             shown_ms
         } else {
-            shown_ms.min(self.time_count().sure_ms.unwrap_or(0))
+            shown_ms.min(self.sure_time_ms(shown).await?)
         };
         Ok(TrustedTime { now_ms, day })
+    }
+
+    /// What most nodes have counted. This node alone may have run on while they were paused, and they
+    /// may since have dated writes by clocks that had stood still.
+    async fn sure_time_ms(self: &Arc<Self>, shown: ClusterTime) -> Result<u64, Error> {
+        if self.count_request().is_none() {
+            return Ok(self.time_count().sure_ms.unwrap_or(0));
+        }
+        let asked = self.now();
+        let mut failed = self.calendar.for_destroying.lock().await;
+        // Those that have waited must not each try in vain.
+        if *failed > Some(asked) {
+            return Err(Error::Unavailable);
+        }
+        let others = self.others_counts(shown, Purpose::Destroy).await;
+        let nodes = self.peek_map().node_count();
+        if others.len() < nodes / 2 {
+            *failed = Some(self.now());
+            return Err(Error::Unavailable);
+        }
+        self.change_count(|count| count.learn(&others, nodes, shown.latest_ms));
+        Ok(self.time_count().reached_by_most(&others, nodes).unwrap_or(0))
     }
 
     /// No earlier than the present, unless most clocks have stood still. It costs no call.
@@ -125,7 +170,7 @@ impl Node {
                 return None;
             }
             Some(sure_ms) => format!(
-                "the cluster's count of the time is {} behind the clocks, as after an outage of all \
+                "the cluster's count of the time is {} behind the clocks, as after an outage of most \
                  nodes, so expiry and the ends of locks are that late",
                 span(time.earliest_ms - sure_ms)
             ),
@@ -152,7 +197,8 @@ impl Node {
 
     /// Takes in a count that an operator has set through another node.
     pub fn take_time_count(&self, accepted: TimeCount) {
-        self.change_count(|it| it.learn(&[accepted], 0));
+        self.change_count(|it| *it = accepted.max(*it));
+        *self.calendar.census.lock() = None;
         *self.calendar.last.lock() = None;
         self.calendar.moved.notify_one();
     }
@@ -209,16 +255,18 @@ impl Node {
         let (time, at, own) = (ClusterTime::of(&clocks_ms), self.now(), self.time_count());
         let is_in_step = own.bears_out(time.latest_ms)
             && own.sure_ms.is_some_and(|it| it.abs_diff(time.earliest_ms) <= IN_STEP_MS);
-        let others = if is_in_step { Vec::new() } else { self.others_counts(time).await };
+        let others =
+            if is_in_step { Vec::new() } else { self.others_counts(time, Purpose::Learn).await };
         // Two clocks that stood still in the outage may be all that answer at first.
         let agreeing = clocks_ms.iter().filter(|it| it.abs_diff(time.earliest_ms) <= MAX_LEAD_MS);
-        let is_of_most = agreeing.count() > self.peek_map().node_count().min(MANY_CLOCKS) / 2;
+        let nodes = self.peek_map().node_count();
+        let is_of_most = agreeing.count() > nodes.min(MANY_CLOCKS) / 2;
         let reading =
             Reading { time, at, has_heard_a_count: others.iter().any(|it| it.sure_ms.is_some()) };
         let last = self.calendar.last.lock().replace(reading);
         let shown = time.after(self.now() - at);
         self.change_count(|count| {
-            count.learn(&others, shown.latest_ms);
+            count.learn(&others, nodes, shown.latest_ms);
             if count.sure_ms.is_none() && self.calendar.may_begin.load(Relaxed) {
                 *count = TimeCount::at(shown.earliest_ms);
             }
@@ -234,18 +282,29 @@ impl Node {
         Ok(reading)
     }
 
-    /// Those of a few nodes, or none if they cannot be asked yet.
-    async fn others_counts(self: &Arc<Self>, shown: ClusterTime) -> Vec<TimeCount> {
-        let level = self.peek_map().active_level();
-        let request: fn() -> Request = match level {
-            _ if level >= Level::FOURTH => || Request::TimeCount(None),
-            Level::THIRD => || Request::TimeLimit,
-            _ => return Vec::new(),
+    /// How other nodes are asked for their counts, if they can be yet.
+    fn count_request(&self) -> Option<fn() -> Request> {
+        match self.peek_map().active_level() {
+            level if level >= Level::FOURTH => Some(|| Request::TimeCount(None)),
+            Level::THIRD => Some(|| Request::TimeLimit),
+            _ => None,
+        }
+    }
+
+    /// Those of the nodes that answer, as of now.
+    async fn others_counts(
+        self: &Arc<Self>,
+        shown: ClusterTime,
+        purpose: Purpose,
+    ) -> Vec<TimeCount> {
+        let Some(request) = self.count_request() else { return Vec::new() };
+        let (level, nodes) = (self.peek_map().active_level(), self.peek_map().node_count());
+        let is_fresh = |at| self.now() - at < CENSUS_LASTS_FOR_EACH_NODE * nodes as u32;
+        let kept = self.calendar.census.lock().clone().filter(|it| is_fresh(it.1));
+        let mut counts = match kept {
+            Some((counts, at)) => counts.into_iter().map(|it| it.after(self.now() - at)).collect(),
+            None => self.take_census(request, purpose).await,
         };
-        let reading = |reply| count_in(reply).map(Some);
-        let mut counts = Vec::from_iter(
-            self.poll(CLOCKS, request, reading, None, |_, _| false).await.into_iter().flatten(),
-        );
         let acceptance = self.time_count().acceptance;
         if level == Level::THIRD && acceptance > 0 {
             // Nothing tells whether the operator has been to those nodes too.
@@ -253,6 +312,36 @@ impl Node {
                 let sure_ms = count.sure_ms.map(|it| it.min(shown.latest_ms));
                 *count = TimeCount { acceptance, sure_ms, ..*count };
             }
+        }
+        counts
+    }
+
+    /// Asks every other node. A sample would sooner or later be mostly of a few that have run ahead.
+    async fn take_census(
+        self: &Arc<Self>,
+        request: fn() -> Request,
+        purpose: Purpose,
+    ) -> Vec<TimeCount> {
+        let peers = Vec::from_iter(self.map().node_ids().filter(|&it| it != self.id));
+        let (most, began) = (peers.len().div_ceil(2), self.now());
+        let least = if purpose == Purpose::Destroy { most } else { 1 };
+        let ask = |peer| async move { count_in(self.call(peer, request()).await.ok()?) };
+        let mut answers = FuturesUnordered::from_iter(peers.into_iter().map(ask));
+        let (mut heard, mut in_step) = (Vec::new(), 0);
+        while purpose == Purpose::Learn || in_step < most {
+            let Config { quorum_timeout, behind_after, .. } = self.config;
+            let limit = if heard.len() < least { quorum_timeout } else { behind_after };
+            let left = limit.saturating_sub(self.now() - began);
+            let Some(Some(answer)) = self.env.runtime.within(left, answers.next()).await else {
+                break;
+            };
+            let both_ms = answer.and_then(|it| it.sure_ms).zip(self.time_count().sure_ms);
+            in_step += usize::from(both_ms.is_some_and(|(a, b)| a.abs_diff(b) <= IN_STEP_MS));
+            heard.extend(answer.map(|it| (it, self.now())));
+        }
+        let counts = Vec::from_iter(heard.into_iter().map(|(it, at)| it.after(self.now() - at)));
+        if counts.len() >= most {
+            *self.calendar.census.lock() = Some((counts.clone(), self.now()));
         }
         counts
     }

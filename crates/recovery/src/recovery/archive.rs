@@ -91,7 +91,7 @@ impl RestoreGuard {
         let (node, mut had_problem) = (&self.node, false);
         let period = node.config.lifecycle_day.0 / TIME_COUNTS_PER_DAY;
         loop {
-            let is_read = Box::pin(node.trusted_time()).await.is_ok();
+            let is_read = Box::pin(node.check_time()).await.is_ok();
             save_time_count(node, &*self.archive).await;
             let problem = node.time_problem();
             if let Some(problem) = problem.as_ref().filter(|_| !had_problem) {

@@ -17,7 +17,7 @@ const NOISE_MS: u64 = 1000;
 pub struct TimeCount {
     /// How often an operator has set it. A count with a higher number replaces this one.
     pub acceptance: u64,
-    /// This time has come. It leaves out the time for which all nodes were off.
+    /// This time has come. It leaves out the time for which most nodes were off.
     pub sure_ms: Option<u64>,
     /// The same, with the time that the clocks showed to have passed in those outages.
     pub dating_ms: u64,
@@ -48,11 +48,11 @@ impl TimeCount {
         shown_ms.saturating_add(MAX_LEAD_MS) < self.dating_ms
     }
 
-    /// Takes in the time that `others` have counted while this node was off.
+    /// Takes in what `others` have counted while this node was off, in a cluster of so many `nodes`.
     ///
-    /// One of them is enough, as far as the clocks go, which show `shown_ms`. Beyond that it takes two,
-    /// if there are two, so that one steady clock that races does not stop every node's writes.
-    pub fn learn(&mut self, others: &[Self], shown_ms: u64) {
+    /// For dates one of them is enough, as far as the clocks go, which show `shown_ms`. Beyond that it takes
+    /// two, if there are two, so that one steady clock that races does not stop every node's writes.
+    pub fn learn(&mut self, others: &[Self], nodes: usize, shown_ms: u64) {
         let acceptance = others.iter().map(|it| it.acceptance).fold(self.acceptance, u64::max);
         if acceptance > self.acceptance {
             *self = Self { acceptance, ..Self::default() };
@@ -63,10 +63,22 @@ impl TimeCount {
             let highest_ms = times_ms.pop()?;
             Some(highest_ms.min(shown_ms).max(times_ms.pop().unwrap_or(highest_ms)))
         };
-        self.sure_ms = self.sure_ms.max(witnessed(peers().filter_map(|it| it.sure_ms).collect()));
+        // A node with no count of its own goes by those that it hears.
+        let nodes = if self.sure_ms.is_some() { nodes } else { others.len() + 1 };
+        self.sure_ms = self.sure_ms.max(self.reached_by_most(others, nodes));
         let dating_ms = witnessed(peers().map(|it| it.dating_ms).collect());
         self.dating_ms = self.dating_ms.max(dating_ms.max(self.sure_ms).unwrap_or(0));
         self.is_current |= peers().any(|it| it.is_current);
+    }
+
+    /// The sure time that most of so many `nodes` have reached. They may have dated writes by it, while a
+    /// few others ran on. One that is not among the `others` may be behind, and one with no count has no say.
+    pub fn reached_by_most(self, others: &[Self], nodes: usize) -> Option<u64> {
+        let all = others.iter().chain([&self]).filter(|it| it.acceptance == self.acceptance);
+        let mut times_ms = Vec::from_iter(all.filter_map(|it| it.sure_ms));
+        times_ms.sort_unstable();
+        let silent = nodes.saturating_sub(others.len() + 1);
+        times_ms.iter().copied().nth_back((times_ms.len() + silent) / 2)
     }
 
     /// Yields to clocks that show `shown_ms`, by as much as a steady clock may have drifted in the time
@@ -119,16 +131,36 @@ mod tests {
         }
     }
 
+    /// By a node that is an hour behind.
+    fn learnt(others_ms: &[u64], nodes: usize) -> TimeCount {
+        let mut count = TimeCount::at(NOW_MS - HOUR_MS);
+        count.learn(&Vec::from_iter(others_ms.iter().copied().map(TimeCount::at)), nodes, NOW_MS);
+        count
+    }
+
     #[test]
-    fn one_node_that_has_counted_is_enough_but_not_to_pass_the_clocks() {
-        let learnt = |others_ms: &[u64]| {
-            let mut count = TimeCount::at(NOW_MS - HOUR_MS);
-            count.learn(&Vec::from_iter(others_ms.iter().copied().map(TimeCount::at)), NOW_MS);
-            count
-        };
-        assert_eq!(learnt(&[0, NOW_MS, 0]), TimeCount::at(NOW_MS));
-        assert_eq!(learnt(&[0, NOW_MS + HOUR_MS, 0]), TimeCount::at(NOW_MS));
-        assert_eq!(learnt(&[NOW_MS + HOUR_MS; 2]), TimeCount::at(NOW_MS + HOUR_MS));
+    fn one_node_that_has_counted_is_enough_for_dates_but_not_to_pass_the_clocks() {
+        assert_eq!(learnt(&[0, NOW_MS, 0], 4).dating_ms, NOW_MS);
+        assert_eq!(learnt(&[0, NOW_MS + HOUR_MS, 0], 4).dating_ms, NOW_MS);
+        assert_eq!(learnt(&[NOW_MS + HOUR_MS; 2], 3), TimeCount::at(NOW_MS + HOUR_MS));
+    }
+
+    #[test]
+    fn the_sure_time_moves_only_as_far_as_most_nodes_have_counted() {
+        for (ahead, nodes, moves) in [(1, 3, false), (2, 3, true), (2, 4, false), (75, 149, true)] {
+            for behind in [0, nodes - ahead - 1] {
+                let others_ms = [vec![NOW_MS; ahead], vec![0; behind]].concat();
+                assert_eq!(learnt(&others_ms, nodes).sure_ms == Some(NOW_MS), moves);
+            }
+        }
+    }
+
+    #[test]
+    fn nodes_with_no_count_hold_up_nobody_and_take_that_of_the_others() {
+        let (counted, mut new) = (TimeCount::at(NOW_MS), TimeCount::default());
+        assert_eq!(counted.reached_by_most(&[counted, new, new, new], 5), Some(NOW_MS));
+        new.learn(&[counted, new], 9, NOW_MS);
+        assert_eq!(new, counted);
     }
 
     #[test]
@@ -136,7 +168,7 @@ mod tests {
         let accepted = TimeCount { acceptance: 1, ..TimeCount::at(NOW_MS) };
         for other in [NOW_MS - HOUR_MS, NOW_MS + HOUR_MS].map(TimeCount::at) {
             for (mut own, heard) in [(other, [accepted, other]), (accepted, [other; 2])] {
-                own.learn(&heard, NOW_MS + HOUR_MS);
+                own.learn(&heard, 3, NOW_MS + HOUR_MS);
                 assert_eq!(own, accepted);
             }
         }

@@ -60,7 +60,7 @@ impl Maintenance {
                 node.disk_job(name, disk, "versions")
             });
             let Ok(now) = Box::pin(node.trusted_time()).await else {
-                job.fail("no other node tells the time");
+                job.fail("too few other nodes tell the time");
                 continue;
             };
             if Box::pin(self.confirm_rules()).await.is_ok() {

@@ -132,28 +132,61 @@ fn known_issue_accepting_the_time_ages_what_was_written_while_all_clocks_had_sto
     holds_with(with_long_days, enabled(scene));
 }
 
-/// All machines but one are paused for a week, with both their clocks. So it is that one which moves here.
+/// Nothing tells this from a put and then a week's outage, after which the lock must end.
 #[test]
 #[should_panic(
     expected = "all say: the cluster went back on its word: a locked version is destroyed"
 )]
-fn known_issue_a_lock_ends_unasked_if_most_machines_were_paused_and_one_has_counted_on() {
+fn known_issue_accepting_the_time_ages_it_if_the_clocks_are_put_right_in_a_second_outage() {
     let scene = async |stage: Stage| {
         stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
-        sleep(ms(2000)).await;
-        stage.set_wall_error_ms(READER, WEEK_MS);
-        let host = stage.machine(READER).host().expect("it runs");
-        host.node().take_time_count(host.node().time_count().after(ms(WEEK_MS as u64)));
-        sleep(ms(2000)).await;
-        let client = stage.client(WRITER);
-        if client.put("new", 200).await == Err(Error::WrongClocks) {
-            return Ok(());
-        }
-        set_all_clocks(&stage, WEEK_MS);
-        sleep(ms(2000)).await;
-        is_still_locked(&stage, "new", client.known_ids("new").pop().expect("it was told")).await
+        be_off_for(&stage, 0).await?;
+        let kept = stage.add().await;
+        be_off_for(&stage, WEEK_MS).await?;
+        is_still_locked(&stage, KEY, kept.id).await.expect("nobody has accepted that");
+        accept_time(&stage).await;
+        is_still_locked(&stage, KEY, kept.id).await
     };
     holds_with(with_long_days, enabled(scene));
+}
+
+/// The others are paused for a week, with both their clocks. So it is the `running` that move here.
+/// The clocks are put right, and the paused nodes may be restarted for that.
+#[test]
+fn a_lock_lasts_if_most_machines_were_paused_and_others_have_counted_on() {
+    for (running, is_restarted) in
+        [(&[READER][..], false), (&[READER, C], false), (&[READER], true)]
+    {
+        let scene = async move |stage: Stage| {
+            stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+            sleep(ms(2000)).await;
+            let cuts = Vec::from_iter(running.iter().skip(1).map(|&it| stage.isolate(it)));
+            for &node in running {
+                stage.set_wall_error_ms(node, WEEK_MS);
+                let host = stage.machine(node).host().expect("it runs");
+                host.node().take_time_count(host.node().time_count().after(ms(WEEK_MS as u64)));
+            }
+            sleep(ms(2000)).await;
+            let client = stage.client(WRITER);
+            client.put("new", 200).await.expect("most clocks agree with the count");
+            let id = client.known_ids("new").pop().expect("it was told");
+            drop(cuts);
+            if is_restarted {
+                let paused = [A, B, C, WRITER];
+                paused.iter().for_each(|&it| stage.machine(it).crash(Crash::Power));
+                start_with(&stage, &paused, WEEK_MS);
+            }
+            set_all_clocks(&stage, WEEK_MS);
+            stage.until_whole().await?;
+            sleep(ms(2000)).await;
+            for node in [WRITER, READER] {
+                let refusal = stage.client(node).delete_version("new", id).await;
+                demand(matches!(refusal, Err(Error::Locked(_))), true)?;
+            }
+            demand(warnings(&stage), 5 - running.len())
+        };
+        holds_with(with_long_days, enabled(scene));
+    }
 }
 
 /// As when the machines keep local time, and the nodes start before the time daemon has stepped it.
