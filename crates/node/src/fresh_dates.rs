@@ -10,7 +10,10 @@ use crate::Instant;
 
 /// Clients see dates in whole seconds.
 pub const SECOND_MS: u64 = 1000;
-const SECOND: Duration = Duration::from_millis(SECOND_MS);
+/// The same as a span of time.
+pub const SECOND: Duration = Duration::from_millis(SECOND_MS);
+/// A conditional write has its date within so long of its ballot, or fails. Voters warn puts of it for longer.
+pub const BALLOT_LASTS: Duration = Duration::from_secs(30);
 
 /// The last millisecond of a second.
 pub fn closed_ms(date_s: u64) -> u64 {

@@ -14,7 +14,7 @@ use cairn_disk::Priority;
 use cairn_map::{DiskId, Epoch, NodeId};
 use cairn_store::{Birth, Block, Error, Handle, Header, Key, Piece, Reader, Span, Stat, Version};
 
-use crate::extension::{lasting_attributes, origin, unpinned};
+use crate::extension::{lasting_attributes, origin, unmarked, unpinned};
 use crate::key::Kind;
 use crate::message::{Answer, Question, Refusal};
 use crate::{Node, Position, key};
@@ -163,7 +163,7 @@ pub fn is_same_value(key: &Key, one: Stat, other: Stat) -> bool {
 pub fn is_scrap_of(scrap: Stat, value: Stat) -> bool {
     let both = scrap.object.zip(value.object);
     scrap.version.is_same_write(value.version)
-        && both.is_some_and(|(one, other)| one.attributes == other.attributes)
+        && both.is_some_and(|(one, other)| unmarked(one.attributes) == unmarked(other.attributes))
 }
 
 /// Whether `later` links the bytes of `earlier`, which may be a scrap. Its metadata is its own.

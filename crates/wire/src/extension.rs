@@ -160,13 +160,22 @@ pub fn lasting_attributes(attributes: Attributes) -> Attributes {
     }
 }
 
-/// What `attributes` were before their value was written again above a partial write. Other kinds of
-/// key have other extensions, which stay.
+/// What `attributes` were before their value was written again above a partial write, and [`unmarked`].
+/// Other kinds of key have other extensions, which stay.
 pub fn unpinned(attributes: Attributes) -> Attributes {
+    let attributes = unmarked(attributes);
     match origin(&attributes) {
         Some(_) => {
             ObjectExtension::change(attributes, |it| (it.pinned_at, it.origin) = (None, None))
         }
+        None => attributes,
+    }
+}
+
+/// `attributes` with no [`SharedDate`]. A put that is sent again gains one, and keeps its bytes.
+pub fn unmarked(attributes: Attributes) -> Attributes {
+    match ObjectExtension::of(&attributes.extension).shared_date {
+        Some(_) => ObjectExtension::change(attributes, |it| it.shared_date = None),
         None => attributes,
     }
 }

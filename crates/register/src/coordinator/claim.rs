@@ -41,9 +41,10 @@ use super::quorum_read::{Finding, Goal};
 use super::tally::version;
 use crate::counters::Event;
 use crate::deleted_dates::Dates;
+use crate::fresh_dates::BALLOT_LASTS;
 use crate::key::{self, Kind};
 use crate::message::{Content, Refusal, Reservation, Source};
-use crate::{Error, ObjectInfo, Registers, Sender, VersionId};
+use crate::{Error, Instant, ObjectInfo, Registers, Sender, VersionId};
 
 /// What is to happen, all or nothing.
 #[derive(Debug, Clone)]
@@ -94,6 +95,8 @@ pub struct Proposer<'a> {
     pub key: &'a Key,
     claim_key: Key,
     pub ballot: Version,
+    /// When it began to ask for that.
+    asked: Instant,
     /// For a write that depends on the key's value, the last epoch in which failed puts were sought.
     surfaced_in: Option<Epoch>,
     /// The versions that it is to delete for good, which uncovers those beneath them.
@@ -225,6 +228,7 @@ impl<'a> Proposer<'a> {
             key,
             claim_key,
             ballot,
+            asked: coordinator.node.now(),
             surfaced_in,
             removes,
             giver,
@@ -282,6 +286,10 @@ impl<'a> Proposer<'a> {
     pub async fn propose(&mut self, claim: Claim) -> Result<Option<Version>, Error> {
         // Its ballot and its version are fixed, and nothing has been written under either.
         Sender::confirm()?;
+        let is_dated = claim.write.as_ref().is_some_and(|it| it.object.is_some());
+        if is_dated && self.coordinator.node.now() - self.asked > BALLOT_LASTS {
+            return Err(Error::Unavailable);
+        }
         let id = self.coordinator.node.env.runtime.random();
         // Whoever commits it may date it later than this, but not earlier.
         let mut version = claim.write.as_ref().map(|write| self.with_birth_epoch(write.version));
@@ -447,6 +455,7 @@ impl<'a> Proposer<'a> {
         let mut counter = guess;
         loop {
             let reservation = Reservation::Counter(counter);
+            self.asked = self.coordinator.node.now();
             let reserved = self.coordinator.reserve_at_quorum(&self.claim_key, reservation).await?;
             if reserved.highest < counter {
                 if (1..reserved.epoch.0).contains(&self.ballot.epoch) {
@@ -461,10 +470,12 @@ impl<'a> Proposer<'a> {
         }
     }
 
-    /// The ballot's epoch may have begun with the restore of a disk that has a failed put.
+    /// The ballot's epoch may have begun with the restore of a disk that has a failed put. Or a put has
+    /// begun since the last search, and could pass for this write by its date if it landed above it.
     async fn surface_again(&mut self) -> Result<(), Error> {
-        let is_due = self.surfaced_in.is_some_and(|epoch| epoch < self.epoch());
-        if is_due && self.coordinator.node.peek_map().obeys(Rule::FailedPutsInEachEpoch) {
+        let is_new =
+            |epoch| epoch < self.epoch() && self.coordinator.obeys(Rule::FailedPutsInEachEpoch);
+        if self.surfaced_in.is_some_and(|epoch| is_new(epoch) || self.dating.is_raced()) {
             self.surface_puts().await?;
         }
         Ok(())

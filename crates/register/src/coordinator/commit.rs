@@ -14,6 +14,7 @@ use super::calls::{CallEvent, Calls, Purpose};
 use super::restream::Restreamed;
 use crate::counters::Event;
 use crate::entry::holds;
+use crate::extension::{ObjectExtension, SharedDate};
 use crate::key::{self, Kind};
 use crate::message::{Content, Op, Refusal, Reply, Reservation, Response, Source};
 use crate::retry::Verdict;
@@ -78,7 +79,9 @@ impl Registers {
                 Resend::OnlyIn(epoch) if route.epoch != epoch => return Err(Error::Unavailable),
                 _ => {}
             }
-            let version = self.as_sent(version, resend, &route);
+            let (first, version) = (version, self.as_sent(version, resend, &route));
+            let marked = (version != first).then(|| Box::new(as_raced(content.clone())));
+            let content = marked.as_deref().unwrap_or(content);
             let calls = Calls::new(&self.node, route);
             let slot = self.node.admission.commits.join_with(size_bytes, self.node.now());
             let mut commit = Commit {
@@ -134,6 +137,16 @@ impl Registers {
             && [Rule::Seal, Rule::ResentWritesAreBornAnew].into_iter().all(|it| self.obeys(it));
         if is_born_anew { version.reborn_in(route.epoch.0) } else { version }
     }
+}
+
+/// A conditional write may have fenced a put off, and be shown beneath it with the same date.
+fn as_raced(mut content: Content) -> Content {
+    if let Content::Object { attributes, .. } = &mut content {
+        *attributes = ObjectExtension::change(*attributes, |it| {
+            it.shared_date = (!it.is_marker).then_some(SharedDate::Raced);
+        });
+    }
+    content
 }
 
 /// What to say of a write that may have taken effect. Clients take every other error to mean that it

@@ -75,6 +75,11 @@ impl Dating {
         self.is_raced |= dates.is_raced;
     }
 
+    /// Whether a voter has told of a write that overlaps this one.
+    pub fn is_raced(&self) -> bool {
+        self.is_raced
+    }
+
     /// The write is to have a later date than the one before, if only by a millisecond.
     pub fn strictly_later(self) -> Self {
         Self { is_strictly_later: true, ..self }

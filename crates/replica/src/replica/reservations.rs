@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use cairn_map::Rule;
+use cairn_map::{Level, Rule};
 use cairn_store::{Birth, Key, Stat, Version};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
@@ -18,7 +18,7 @@ use crate::fresh_dates::FreshDates;
 use crate::key::{self, Kind};
 use crate::message::{Refusal, Reply, Reservation, Response};
 use crate::route::Route;
-use crate::{Instant, Position, VersionId};
+use crate::{Instant, Position};
 
 /// Keys that share a slot share its counter. That costs a write a second round trip if another key
 /// of its slot was written in the same millisecond, or by a node whose clock is ahead.
@@ -95,28 +95,30 @@ impl Handler<'_> {
             Reservation::Resent(version) => (0, Some(version)),
             Reservation::Counter(counter) => (counter, None),
         };
+        let is_claim = write.is_none() && counter > 0;
         let reserve = |route: &Route| {
-            let rival = self.replica.unfinished.highest_rival(&key, write);
+            let (unfinished, now) = (&self.replica.unfinished, self.node.now());
+            let rival = unfinished.highest_rival(&key, write);
+            let mut meets_other_kind = is_claim
+                && Kind::Claim.is_kind_of(&key)
+                && unfinished.open_claim(&key::as_kind(&key, Kind::Object), counter, route, now);
             let write = write.and_then(|version| {
-                let id = match reservation {
-                    Reservation::Resent(_) => VersionId::Null,
-                    // The writer may know of a higher level than this node does.
-                    _ => key::id_of_write(
-                        &key,
-                        route.versioning,
-                        Position::of(version),
-                        cairn_map::Level::FOURTH,
-                    )
-                    .ok()?,
-                };
-                let register = key::register(&key, id);
-                self.replica.unfinished.begin(&register, version, route);
+                if let Reservation::Resent(_) = reservation {
+                    unfinished.begin(&key, version, route);
+                    return Some((key.clone(), version));
+                }
+                // The writer may know of a higher level than this node does.
+                let id =
+                    key::id_of_write(&key, route.versioning, Position::of(version), Level::FOURTH);
+                let register = key::register(&key, id.ok()?);
+                meets_other_kind = unfinished.begin_new((&key, &register), version, route, now);
                 Some((register, version))
             });
-            (self.replica.reservations.reserve(&key, counter), write, route.versioning, rival)
+            let counter = self.replica.reservations.reserve(&key, counter);
+            (counter, write, route.versioning, rival, meets_other_kind)
         };
-        let is_claim = write.is_none() && counter > 0;
-        let (counter, write, versioning, rival) = self.admit(&key, reserve).await?;
+        let (counter, write, versioning, rival, meets_other_kind) =
+            self.admit(&key, reserve).await?;
         let asked = self.node.now();
         let (holder, held) = match versioning.has_versions() && Kind::Object.is_kind_of(&key) {
             true => Box::pin(self.top(&key, self.prompt_sight())).await?,
@@ -133,8 +135,10 @@ impl Handler<'_> {
             }
         }
         let mut dates = self.dates(&key, held, asked).await?;
-        if self.node.peek_map().active_level() >= cairn_map::Level::FOURTH {
-            dates.is_raced = self.is_raced(&key, rival > Some(written), is_claim);
+        if self.node.peek_map().active_level() >= Level::FOURTH {
+            let is_raced = !Kind::Claim.is_kind_of(&key)
+                && self.is_raced(&key, rival > Some(written), is_claim);
+            dates.is_raced = is_raced || meets_other_kind;
         }
         let counter = if self.node.peek_map().obeys(Rule::Reservations) { counter } else { 0 };
         Ok(Reply::Reserved {
@@ -144,18 +148,14 @@ impl Handler<'_> {
         })
     }
 
-    /// Whether another write may show before the one that asks, with a date that this voter cannot tell.
+    /// Whether a plain write may show before the one that asks, with a date that this voter cannot tell.
     ///
-    /// A claim leaves no entry among the unfinished writes, so it counts for a while. So does a race, as
-    /// the write that lost it may have had the later date. Claims follow each other's dates.
+    /// A race counts for a while, as the write that lost it may have had the later date.
     fn is_raced(&self, key: &Key, has_rival: bool, is_claim: bool) -> bool {
-        let name = match Kind::Claim.is_kind_of(key) {
-            true => xxh3_64(&key::as_kind(key, Kind::Object)),
-            false => xxh3_64(key),
-        };
+        let name = xxh3_64(key);
         let (mut fresh, now) = (self.replica.reservations.dates.lock(), self.node.now());
         let was_raced = fresh.is_raced(name, now);
-        if has_rival || is_claim {
+        if has_rival {
             fresh.note_race(name, now);
         }
         has_rival || (was_raced && !is_claim)

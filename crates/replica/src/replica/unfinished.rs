@@ -10,10 +10,15 @@
 //! Each version of a name is a key of its own here too. So a later put does not end an earlier one,
 //! which would show again if the later one were deleted.
 //!
+//! A conditional write stands beneath any put that overlaps it, so the put must not pass for it by its
+//! date. Whichever of the two comes here later is told of the other: the put is then marked, or the
+//! conditional write waits for it.
+//!
 //! A full table is emptied into a filter. Until the next comparison, the disk then cannot tell of the
 //! names in that filter.
 
 mod name_filter;
+mod open_claims;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,10 +27,11 @@ use cairn_store::{Key, Version};
 use parking_lot::Mutex;
 
 use self::name_filter::NameFilter;
+use self::open_claims::OpenClaims;
 use super::Handler;
 use crate::message::{Reply, Response, Unfinished};
 use crate::route::Route;
-use crate::{VersionId, key};
+use crate::{Instant, VersionId, key};
 
 /// Twice as many as the calls that may wait for one disk.
 const MAX_KEYS: usize = 16_384;
@@ -35,8 +41,7 @@ pub struct UnfinishedWrites(Mutex<Table>);
 
 #[derive(Default)]
 struct Table {
-    /// For each key the highest version, and the last epoch in which any was reserved.
-    keys: BTreeMap<Key, (Version, Epoch)>,
+    keys: BTreeMap<Key, Entry>,
     /// The partitions of which `keys` has every write that this disk lacks and voted for.
     compared: BTreeSet<PartitionId>,
     /// The last epoch of any reservation that was dropped because the table was full.
@@ -44,12 +49,34 @@ struct Table {
     /// The partitions that were among `compared` until then, and the names that were dropped.
     emptied: BTreeSet<PartitionId>,
     dropped: NameFilter,
+    claims: OpenClaims,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    highest: Version,
+    /// The last in which any was reserved.
+    epoch: Epoch,
+    /// The highest of that epoch that was not told of a claim.
+    unwarned: Option<Version>,
 }
 
 impl Table {
+    fn enter(&mut self, key: &[u8], version: Version, route: &Route) -> &mut Entry {
+        if self.keys.len() == MAX_KEYS {
+            self.empty();
+        }
+        self.drop_earlier_guesses(key, version);
+        // The key is copied, as it may be a slice of a large message.
+        let entry = self.keys.entry(Key::copy_from_slice(key)).or_default();
+        entry.unwarned.take_if(|_| entry.epoch < route.epoch);
+        (entry.highest, entry.epoch) = (version.max(entry.highest), route.epoch.max(entry.epoch));
+        entry
+    }
+
     fn empty(&mut self) {
         self.emptied.append(&mut self.compared);
-        for (key, (_, epoch)) in std::mem::take(&mut self.keys) {
+        for (key, Entry { epoch, .. }) in std::mem::take(&mut self.keys) {
             self.emptied_in = self.emptied_in.max(epoch);
             self.dropped.insert(&key);
         }
@@ -69,6 +96,11 @@ impl Table {
         }
     }
 
+    /// Those of every register of the name at `null`.
+    fn of_name(&self, null: &Key) -> impl Iterator<Item = &Entry> {
+        self.keys.range(key::versions_of(null)).map(|(_, it)| it).chain(self.keys.get(null))
+    }
+
     /// A put whose first counter was too low reserves another, and so another register. It never
     /// writes to the first.
     fn drop_earlier_guesses(&mut self, key: &[u8], version: Version) {
@@ -80,23 +112,50 @@ impl Table {
     fn drop_beneath(&mut self, register: &[u8], is_over: impl Fn(Version) -> bool) {
         let end = key::versions_of(&key::null_of(&Key::copy_from_slice(register))).end;
         let beneath = key::successor(register).min(end.clone())..end;
-        self.keys.extract_if(beneath, |_, &mut (version, _)| is_over(version)).for_each(drop);
+        self.keys.extract_if(beneath, |_, it| is_over(it.highest)).for_each(drop);
     }
 }
 
 impl UnfinishedWrites {
+    /// Enters a write that is known to bear the mark of a race, or has none to bear.
     pub fn begin(&self, key: &[u8], version: Version, route: &Route) {
-        if !key::has_tracked_writes(key) {
-            return;
+        if key::has_tracked_writes(key) {
+            self.0.lock().enter(key, version, route);
+        }
+    }
+
+    /// Enters a new write to a `register` of the name at `null`, and says whether that has an open claim.
+    pub(super) fn begin_new(
+        &self,
+        (null, register): (&[u8], &[u8]),
+        version: Version,
+        route: &Route,
+        now: Instant,
+    ) -> bool {
+        if !key::has_tracked_writes(register) {
+            return false;
         }
         let mut table = self.0.lock();
-        if table.keys.len() == MAX_KEYS {
-            table.empty();
+        let is_warned = table.claims.contains(null, now);
+        let entry = table.enter(register, version, route);
+        entry.unwarned = entry.unwarned.max((!is_warned).then_some(version));
+        is_warned
+    }
+
+    /// Notes a ballot on the name at `null`, and says whether a put may be under way that knows of none.
+    /// One of an earlier epoch can only be sent again, and is then marked.
+    pub(super) fn open_claim(&self, null: &Key, counter: u64, route: &Route, now: Instant) -> bool {
+        let mut table = self.0.lock();
+        table.claims.open(null, counter, now);
+        table.emptied_in >= route.epoch
+            || table.of_name(null).any(|it| it.unwarned.is_some() && it.epoch >= route.epoch)
+    }
+
+    /// The claim at `key`, if it is one, is freed by a tombstone of this version.
+    pub(super) fn close_claim(&self, key: &Key, version: Version, now: Instant) {
+        if key::Kind::Claim.is_kind_of(key) {
+            self.0.lock().claims.close(&key::as_kind(key, key::Kind::Object), version.counter, now);
         }
-        table.drop_earlier_guesses(key, version);
-        // The key is copied, as it may be a slice of a large message.
-        let (highest, epoch) = table.keys.entry(Key::copy_from_slice(key)).or_default();
-        (*highest, *epoch) = (version.max(*highest), route.epoch.max(*epoch));
     }
 
     /// The highest write of the name at `null` that is not of the writer of `own`.
@@ -105,16 +164,17 @@ impl UnfinishedWrites {
         if table.keys.is_empty() || !key::Kind::Object.is_kind_of(null) {
             return None;
         }
-        let versions = table.keys.range(key::versions_of(null)).map(|(_, it)| it);
-        let writes = versions.chain(table.keys.get(null)).map(|&(version, _)| version);
+        let writes = table.of_name(null).map(|it| it.highest);
         writes.filter(|it| own.is_none_or(|own| own.writer != it.writer)).max()
     }
 
     /// This disk durably has `version` or a higher one.
     pub fn finish(&self, key: &[u8], version: Version) {
         let mut table = self.0.lock();
-        if table.keys.get(key).is_some_and(|&(highest, _)| highest <= version) {
-            table.keys.remove(key);
+        match table.keys.get_mut(key) {
+            Some(entry) if entry.highest <= version => _ = table.keys.remove(key),
+            Some(entry) => _ = entry.unwarned.take_if(|it| *it <= version),
+            None => {}
         }
         table.drop_earlier_guesses(key, version);
     }
@@ -142,14 +202,14 @@ impl UnfinishedWrites {
         let table = self.0.lock();
         let is_filling = table.keys.len() >= MAX_KEYS / 2;
         let due = table.keys.iter().filter(|(key, _)| is_filling || key::is_version(key));
-        due.filter_map(|(key, &(_, epoch))| fenced_in(map, key, epoch)).collect()
+        due.filter_map(|(key, it)| fenced_in(map, key, it.epoch)).collect()
     }
 
     /// This disk has copied all that its peers had of `partitions`, in their epochs under `map`.
     pub fn note_comparison(&self, map: &Map, partitions: &BTreeSet<PartitionId>) {
         let mut table = self.0.lock();
-        table.keys.retain(|key, &mut (_, epoch)| {
-            fenced_in(map, key, epoch).is_none_or(|id| !partitions.contains(&id))
+        table.keys.retain(|key, it| {
+            fenced_in(map, key, it.epoch).is_none_or(|id| !partitions.contains(&id))
         });
         let emptied_in = table.emptied_in;
         let is_later =
@@ -177,7 +237,7 @@ impl Handler<'_> {
     pub async fn unfinished(&self, key: Key) -> Response {
         let look = |route: &Route| {
             let table = self.replica.unfinished.0.lock();
-            let (highest, epoch) = table.keys.get(&key).copied().unwrap_or_default();
+            let Entry { highest, epoch, .. } = table.keys.get(&key).copied().unwrap_or_default();
             let in_flight = if epoch < route.epoch { Version::default() } else { highest };
             let elsewhere = table.can_tell(route.partition, &key).then_some(highest);
             let has_versions = route.versioning.has_versions() && !key::is_version(&key);

@@ -127,6 +127,7 @@ impl Handler<'_> {
             let delete = |store: &Handle| Some(store.delete(key.clone(), version));
             self.replica.note_date_to_replace(&key, version, None).await?;
             self.write(&key, version, delete).await?;
+            self.replica.unfinished.close_claim(&key, version, self.node.now());
             return self.replica.note_deleted_date(&key).await.map(|()| Reply::Done);
         };
         self.replica.note_date_to_replace(&key, version, Some(attributes)).await?;

@@ -137,8 +137,8 @@ fn a_put_does_not_pass_for_one_that_it_has_raced() {
 }
 
 /// A conditional put has found no unfinished write, and is held up for `stall` after its ballot, or else
-/// just before it. A plain put then takes its date, and lands after the other has been read.
-fn a_put_is_told_from_a_claim_beneath_it(stall: Option<Duration>) {
+/// just before it. A plain put then takes its date, and is `slow` to land. The other is read meanwhile.
+fn a_put_is_told_from_a_claim_beneath_it(stall: Option<Duration>, slow: Duration) {
     let scene = async move |stage: Stage| {
         write(&stage, KEY, "put").await.expect("all are well");
         sleep(ms(2000)).await;
@@ -154,7 +154,7 @@ fn a_put_is_told_from_a_claim_beneath_it(stall: Option<Duration>) {
             let watch = async {
                 stage.until_caught(&commit, 2).await?;
                 held.release();
-                sleep(ms(400)).await;
+                sleep(slow).await;
                 let old = get(&stage, KEY).await.expect("it was put");
                 commit.release();
                 Ok::<_, Violation>(old)
@@ -178,19 +178,44 @@ fn a_put_is_told_from_a_claim_beneath_it(stall: Option<Duration>) {
 
 #[test]
 fn a_put_does_not_pass_for_a_conditional_one_that_has_just_had_its_ballot() {
-    a_put_is_told_from_a_claim_beneath_it(Some(ms(200)));
+    a_put_is_told_from_a_claim_beneath_it(Some(ms(200)), ms(400));
 }
 
 #[test]
-#[should_panic(expected = "all say: new bytes pass for the old")]
-fn known_issue_a_put_passes_for_a_conditional_one_that_has_stalled() {
-    a_put_is_told_from_a_claim_beneath_it(Some(ms(1200)));
+fn a_put_does_not_pass_for_a_conditional_one_that_has_stalled() {
+    a_put_is_told_from_a_claim_beneath_it(Some(ms(1200)), ms(400));
 }
 
 #[test]
-#[should_panic(expected = "all say: new bytes pass for the old")]
-fn known_issue_a_put_passes_for_a_conditional_one_that_overtakes_it() {
-    a_put_is_told_from_a_claim_beneath_it(None);
+fn a_put_does_not_pass_for_a_conditional_one_that_overtakes_it() {
+    a_put_is_told_from_a_claim_beneath_it(None, ms(400));
+}
+
+#[test]
+fn a_put_does_not_pass_for_a_conditional_one_that_fences_it_off() {
+    a_put_is_told_from_a_claim_beneath_it(None, ms(3000));
+}
+
+/// By then the voters may no longer warn puts of it.
+#[test]
+fn a_conditional_put_fails_if_it_has_no_date_long_after_its_ballot() {
+    let scene = async |stage: Stage| {
+        write(&stage, KEY, "put").await.expect("all are well");
+        sleep(ms(2000)).await;
+        let ballot = stage.hold(WRITER, [A, B, C], "Reserve");
+        let stall = async {
+            stage.until_caught(&ballot, 2).await?;
+            let read = stage.hold(WRITER, [A, B, C], "Stat");
+            ballot.release();
+            sleep(ms(31_000)).await;
+            read.release();
+            Ok::<_, Violation>(())
+        };
+        let (claim, stalled) = futures::join!(write(&stage, KEY, "put if present"), stall);
+        assert_eq!(claim.err(), Some(Error::Unavailable));
+        stalled
+    };
+    holds_with(|layout| layout.config.quorum_timeout = ms(60_000), scene);
 }
 
 #[test]
