@@ -11,6 +11,7 @@
 //! - Listings (`list.rs`, `list_current.rs`) go through the registers name by name (`walk.rs`).
 
 pub mod claims;
+mod covered;
 pub mod current;
 mod failed_puts;
 pub mod list;

@@ -224,8 +224,7 @@ fn a_failed_put_stays_hidden_if_it_is_handed_over_after_the_only_copy_of_the_cla
 }
 
 #[test]
-#[should_panic(expected = "all say: a failed put covers a later conditional one")]
-fn known_issue_a_failed_put_appears_if_it_is_handed_over_before_the_only_copy_of_the_claim() {
+fn a_failed_put_stays_hidden_if_it_is_handed_over_before_the_only_copy_of_the_claim() {
     holds_once_enabled(async |stage| hand_over_from_two_forgotten_disks(stage, false).await);
 }
 
@@ -275,4 +274,15 @@ fn known_issue_a_put_that_was_read_looks_failed_if_a_dead_claim_was_finished_bes
             false => Err(Violation("a put that was read is lost".into())),
         }
     });
+}
+
+#[test]
+fn with_no_versions_a_failed_put_is_dropped_if_it_is_handed_over_after_the_claim() {
+    holds_with(with_versions, async |stage| hand_over_from_two_forgotten_disks(stage, true).await);
+}
+
+#[test]
+#[should_panic(expected = "all say: a failed put covers a later conditional one")]
+fn known_issue_with_no_versions_a_failed_put_appears_if_it_is_handed_over_before_the_claim() {
+    holds_with(with_versions, async |stage| hand_over_from_two_forgotten_disks(stage, false).await);
 }

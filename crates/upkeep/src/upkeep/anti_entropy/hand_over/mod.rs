@@ -15,6 +15,7 @@
 //! [`settle`] does it, by way of [`give`] and [`send`].
 
 pub mod calls;
+mod covered;
 mod decision;
 mod facts;
 mod gaps;
@@ -143,6 +144,7 @@ impl<'a> HandOver<'a> {
                 }
             }
         }
+        Box::pin(self.dispute_what_covers_claims(&mut released)).await;
         released
     }
 }
