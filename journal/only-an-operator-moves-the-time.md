@@ -47,7 +47,7 @@ This was first listed as something that no design can prevent. A model that wrot
 2. The first is the test's run. So the early *date* cannot be prevented, unless no put is taken after any outage.
 3. But the test is about the *delete*, and that may be late in both runs. Each acceptance could record by how much it moved the count, and withhold a leap that came while the nodes ran from all that was written before it. The version then stays for its day in the first run, and a week too long in the second, which breaks no promise.
 
-That needs a record of acceptances, and of which one a version follows. It was not built. The same early dates also [do harm with no acceptance](bugs/paused-machines-end-a-lock.md).
+That needs a record of acceptances, and of which one a version follows. It was not built. The same early dates also [did harm with no acceptance](bugs/paused-machines-end-a-lock.md), until the sure time went by most nodes and no longer by the highest count.
 
 ### A second proof, which does not hold
 
@@ -64,7 +64,7 @@ Every clock of every node shows the same at each step, and no steady clock runs 
 The operator then runs `accept-time`, and is right about the time in both runs.
 
 To be late in both breaks no promise of safety. But run two is a plain power cut, and to end the lateness after one is all that the command is for. A command that did not would leave every lock and expiry from before each outage late by its length, for good.
-So any design that has this command ends the lock early in run one. Only the operator can know which run it was, and the command says so before it asks.
+So any design that has this command ends the lock early in run one. Only the operator can know which run it was, and the command says so before it asks. Run one is `known_issue_accepting_the_time_ages_it_if_the_clocks_are_put_right_in_a_second_outage`.
 
 Withholding only the leaps that come while nodes run would spare the first test's run. It would also make everything late for good after each suspension of the machines, and by decades for a cluster that began in 1970.
 

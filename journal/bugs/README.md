@@ -24,7 +24,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [A lock ends early if most machines were paused and one has counted on](paused-machines-end-a-lock.md) | **open** |
+| [A lock ends early if most machines were paused and one has counted on](paused-machines-end-a-lock.md) | fixed |
 | [An acknowledged put that was sent again looks failed, and its last copy is dropped](a-put-that-was-sent-again-looks-failed.md) | **partly fixed** |
 | [Two clocks that stood still in an outage end locks and expire new objects](two-clocks-that-stood-still-end-a-lock.md) | fixed |
 | [A bucket that is removed after a false `trust-registry` takes its hidden objects along](a-bucket-removed-after-a-false-word.md) | fixed |
@@ -123,7 +123,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [A failed put is handed over before the only copy of the claim that passed it over](a-failed-put-comes-before-the-claim.md) | **open** |
+| [A failed put is handed over before the only copy of the claim that passed it over](a-failed-put-comes-before-the-claim.md) | **partly fixed** |
 | [A failed put appears once survivors are accepted](a-failed-put-is-handed-over-before-a-doubt.md) | fixed |
 | [A disk that was long away brings a removed bucket back](a-long-absence-brings-a-removed-bucket-back.md) | fixed |
 | [minio-js misses keys, or lists for ever](a-next-marker-misleads-minio-js.md) | fixed |
@@ -134,7 +134,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
-| [After two puts in one second, If-Modified-Since gives 304 for the new bytes](two-puts-share-a-second.md) | **partly fixed** |
+| [After two puts in one second, If-Modified-Since gives 304 for the new bytes](two-puts-share-a-second.md) | fixed |
 | [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | fixed |
 | [An object that is replaced just as the clocks reach its date shares it](clocks-reach-a-date-in-the-future.md) | fixed |
 | [With right clocks, a paused write is dated in the future](a-paused-write-is-dated-in-the-future.md) | fixed |

@@ -8,7 +8,7 @@ use cairn_cluster::Operation;
 use super::machinery::{DAWN_MS, executor};
 use super::{Machine, World, ms};
 
-/// More than a count loses while all nodes are off in a storm, and less than a run's patience.
+/// More than a count loses while most nodes are off in a storm, and less than a run's patience.
 const LONGEST_LAG_MS: u64 = 60_000;
 
 /// Whenever a node warns of the time, sets every clock so that it is `ahead_ms`, and accepts it there.

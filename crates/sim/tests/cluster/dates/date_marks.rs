@@ -137,8 +137,8 @@ fn a_put_does_not_pass_for_one_that_it_has_raced() {
 }
 
 /// A conditional put has found no unfinished write, and is held up for `stall` after its ballot, or else
-/// just before it. A plain put then takes its date, and is `slow` to land. The other is read meanwhile.
-fn a_put_is_told_from_a_claim_beneath_it(stall: Option<Duration>, slow: Duration) {
+/// just before it. A plain put then takes its date, and lands after the other has been read.
+fn a_put_is_told_from_a_claim_beneath_it(stall: Option<Duration>) {
     let scene = async move |stage: Stage| {
         write(&stage, KEY, "put").await.expect("all are well");
         sleep(ms(2000)).await;
@@ -154,7 +154,7 @@ fn a_put_is_told_from_a_claim_beneath_it(stall: Option<Duration>, slow: Duration
             let watch = async {
                 stage.until_caught(&commit, 2).await?;
                 held.release();
-                sleep(slow).await;
+                sleep(ms(400)).await;
                 let old = get(&stage, KEY).await.expect("it was put");
                 commit.release();
                 Ok::<_, Violation>(old)
@@ -178,22 +178,18 @@ fn a_put_is_told_from_a_claim_beneath_it(stall: Option<Duration>, slow: Duration
 
 #[test]
 fn a_put_does_not_pass_for_a_conditional_one_that_has_just_had_its_ballot() {
-    a_put_is_told_from_a_claim_beneath_it(Some(ms(200)), ms(400));
+    a_put_is_told_from_a_claim_beneath_it(Some(ms(200)));
 }
 
 #[test]
 fn a_put_does_not_pass_for_a_conditional_one_that_has_stalled() {
-    a_put_is_told_from_a_claim_beneath_it(Some(ms(1200)), ms(400));
+    a_put_is_told_from_a_claim_beneath_it(Some(ms(1200)));
 }
 
+/// It fences the put off, which is marked when it is sent again.
 #[test]
 fn a_put_does_not_pass_for_a_conditional_one_that_overtakes_it() {
-    a_put_is_told_from_a_claim_beneath_it(None, ms(400));
-}
-
-#[test]
-fn a_put_does_not_pass_for_a_conditional_one_that_fences_it_off() {
-    a_put_is_told_from_a_claim_beneath_it(None, ms(3000));
+    a_put_is_told_from_a_claim_beneath_it(None);
 }
 
 /// By then the voters may no longer warn puts of it.

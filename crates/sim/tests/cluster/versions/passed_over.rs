@@ -3,7 +3,6 @@
 use cairn_cluster::Operation;
 use cairn_disk::Image;
 use cairn_map::registry::State;
-use cairn_map::{Change, Epoch};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Excuse, until};
@@ -13,14 +12,6 @@ use super::*;
 use crate::hand_over::handing_over::version_at;
 use crate::oracle::excuses::undo;
 use crate::oracle::planted_faults::erase;
-
-/// Gives the epoch that it has ended.
-async fn fence(stage: &Stage) -> Epoch {
-    let epoch = stage.map().members(PARTITION).expect("it exists").epoch;
-    let fence = Change::Fence { partition: PARTITION, epoch };
-    stage.machine(READER).perform(async |host| host.node().propose(fence).await.is_ok()).await;
-    epoch
-}
 
 /// A put is fenced off, sent again, and acknowledged by A and C. B misses it. If it `is_overtaken`, a
 /// conditional put comes in between.
@@ -32,7 +23,7 @@ async fn send_a_put_again(stage: &Stage, is_overtaken: bool) -> Result<Value, Vi
     if is_overtaken {
         put_conditionally(stage).await.ok();
     } else {
-        fence(stage).await;
+        stage.fence().await;
     }
     sleep(ms(100)).await;
     stall.release();
@@ -145,11 +136,11 @@ fn a_streamed_put_is_born_anew_where_its_first_commit_has_landed() {
         let put = stage.client(WRITER).put(KEY, 3 * stage.layout.config.window_bytes);
         stage.until_caught(&mark, 1).await?;
         let first = version_at(&stage, A);
-        let epoch = fence(&stage).await;
+        stage.fence().await;
         mark.release();
         let value = put.await.expect("two members have the body");
         for held in [A, B].map(|node| version_at(&stage, node)) {
-            assert!(held.is_same_write(first) && held.born_in() > epoch.0, "{held:?}");
+            assert!(held.is_same_write(first) && held.born_in() > first.born_in(), "{held:?}");
         }
         assert_eq!(stage.client(READER).get(KEY).await, Ok(Some(value)));
         Ok(())

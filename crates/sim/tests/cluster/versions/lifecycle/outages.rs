@@ -1,4 +1,4 @@
-//! All nodes are off for a while, so the count of the time stands still.
+//! Most or all nodes are off for a while, so the count of the time stands still.
 
 use cairn_map::registry::State;
 use cairn_sim::cluster::Crash;
