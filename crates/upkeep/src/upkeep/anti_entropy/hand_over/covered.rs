@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cairn_map::Level;
+use cairn_map::{Level, Rule};
 use cairn_store::Key;
 use futures::StreamExt;
 
@@ -19,7 +19,7 @@ impl HandOver<'_> {
     /// Keeps only those of `released` whose names need no such look, or have had it.
     pub(super) async fn dispute_what_covers_claims(&mut self, released: &mut Vec<Entry>) {
         // Before that level, a put that was sent again after the conditional one looks the same.
-        if self.map.active_level() < Level::FOURTH {
+        if self.map.active_level() < Level::FOURTH || !self.map.obeys(Rule::VetHandOversByName) {
             return;
         }
         let is_due = |(key, stat): &&Entry| {
