@@ -22,7 +22,7 @@ The fear for rolling restarts was wrong: a node that returns learns from the maj
 
 **Test.** `a_lock_lasts_if_most_machines_were_paused_and_others_have_counted_on`, with one and two such nodes, with a restart, and with the delete sent through either side.
 
-**Cost.** The count now stands still while most nodes are off, and not only all. With most nodes away nothing expires, and a delete of a retained version gets 503.
+**Cost.** The count now stands still while most nodes are off, and not only all. With most nodes away nothing expires, and a delete of a version whose retention has ended gets 503.
 A node asks all others for their counts and keeps the answers for 100 ms for each node, so it makes at most about ten such calls a second while most answer. An idle node whose count is in step makes none.
 
 **Limits.** By reading, a put's date rests on the clocks of its coordinator and its voters. If just those few were paused, in a large cluster, their date is still too early. That takes a client whose clock stood still too, and more wrong clocks on one write than the dating allows for.

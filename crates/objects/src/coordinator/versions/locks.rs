@@ -110,8 +110,12 @@ impl Coordinator {
     ) -> Result<(), Error> {
         let binds = |it: &Retention| it.mode == RetentionMode::Compliance || !bypass.governance;
         let Some(retention) = retention.filter(binds) else { return Ok(()) };
-        let now = Box::pin(self.node.trusted_time()).await?;
-        let refusal = Error::Locked(Protection::Retention(retention));
-        now.has_reached(retention.until_ms).then_some(()).ok_or(refusal)
+        let has_ended = match Box::pin(self.node.trusted_time()).await {
+            Ok(now) => now.has_reached(retention.until_ms),
+            // To say that it lasts takes no other node's word.
+            Err(_) if self.node.time_count().sure_ms < Some(retention.until_ms) => false,
+            Err(error) => return Err(error),
+        };
+        has_ended.then_some(()).ok_or(Error::Locked(Protection::Retention(retention)))
     }
 }

@@ -1,6 +1,7 @@
 //! Nothing expires under a rule whose removal has been acknowledged.
 
 use cairn_cluster::key::Kind;
+use cairn_sim::cluster::machinery::{Message, REGISTRY};
 
 use super::*;
 use crate::buckets::catalogs::Backup;
@@ -41,7 +42,13 @@ async fn remove_behind_the_members_backs(stage: &Stage) -> Result<Option<Value>,
     stage.set_rules([current_after(4)]).await;
     sleep(DAY).await;
     demand(stage.current().await, Ok(Some(value)))?;
-    let cuts = stage.cut_off_the_members();
+    // Only the time is still told across the divide, as a minority would expire nothing without that.
+    let unaware = [A, B, C, WRITER];
+    let divide = stage.network.hold(move |it: &Message| {
+        unaware.contains(&it.from) != unaware.contains(&it.to)
+            && !(it.text)().starts_with("TimeCount")
+    });
+    let cuts = (divide, unaware.map(|node| stage.cut(node, [REGISTRY])));
     let removal = stage.client(READER).hanging_up_after(ms(1200)).set_lifecycle([]).await;
     sleep(DAY * 6).await;
     drop(cuts);
