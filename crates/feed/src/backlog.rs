@@ -5,7 +5,7 @@
 pub struct Backlog {
     /// How many records.
     pub records: u64,
-    /// When the first of them was spooled, in milliseconds since 1970.
+    /// When the first of them was read, in milliseconds since 1970.
     pub oldest_ms: Option<u64>,
     /// How many of their batches are damaged on the disks that count them.
     pub damaged_batches: u64,

@@ -11,7 +11,7 @@
 //! 4. settles no seal while it owes any that it had after its round ([`Feed::unreported`]).
 //!
 //! **Invariant:** whatever lies below a partition's floor has been delivered or spooled. So the floor
-//! is the feed's cursor, and nothing else need be stored.
+//! is the feed's cursor, and nothing else need be stored. What a second site is known to have is in `sent`.
 //!
 //! It must not know about rounds, or about how a target is reached.
 
@@ -20,6 +20,7 @@ mod harvest;
 mod outlet;
 mod record;
 mod resync;
+mod sent;
 mod spool;
 mod tap;
 
@@ -37,6 +38,7 @@ use tokio::sync::Semaphore;
 pub use backlog::Backlog;
 pub use record::{Record, decode_batch};
 pub use resync::{ResyncCursor, Resynced};
+pub use sent::Sent;
 pub use spool::is_spool;
 pub use tap::Tap;
 
@@ -45,16 +47,26 @@ const READS_AT_ONCE: usize = 128;
 
 /// Takes records to targets.
 pub trait Courier: Send + Sync + 'static {
-    /// Done once the `target` at `address` has taken all of them. After an error it may have any. The
-    /// reason is shown to operators, so it must hold no secret.
+    /// Done once the `target` at `address` has taken all but those that it gives back. After an error
+    /// it may have any. Reasons are shown to operators, so they must hold no secret.
     ///
-    /// A first try may be dropped after some seconds. One from the spool is awaited, and so must end.
+    /// A first try is dropped at the end of its `patience`. Any other is awaited, and so must end.
     fn deliver<'a>(
         &'a self,
         target: &'a str,
         address: &'a str,
         records: &'a [Record],
-    ) -> BoxFuture<'a, Result<(), String>>;
+        patience: Option<Duration>,
+    ) -> BoxFuture<'a, Result<Left, String>>;
+}
+
+/// The records that a target has not taken, though it works. They wait in the spool, and hold up no others.
+#[derive(Debug, Default)]
+pub struct Left {
+    /// Which they are.
+    pub records: Vec<Record>,
+    /// What is wrong with one of them, unless all only take long.
+    pub why: Option<String>,
 }
 
 /// One node's part of the feed.
@@ -128,7 +140,7 @@ impl Feed {
         }
         let outlets = self.outlets.lock();
         for (name, state) in &mut all {
-            outlets.get(name).inspect(|it| it.describe(state));
+            outlets.get(name).inspect(|it| it.describe(state, self.node().now()));
         }
         all
     }

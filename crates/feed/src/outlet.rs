@@ -4,6 +4,7 @@
 //! straight to the spool, and only one is tried now and then.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use cairn_map::{Epoch, Target};
 use cairn_objects::Instant;
@@ -14,13 +15,14 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use crate::{Feed, Record, TargetState};
+use crate::{Feed, Left, Record, TargetState};
 
 const BATCH_RECORDS: usize = 1000;
 /// So many batches are on their way from one node to one target.
 const SENDS_AT_ONCE: usize = 32;
 /// A first try may take so many times `peer_timeout`.
 const PATIENCE: u32 = 5;
+const REFUSAL_IS_SHOWN_FOR: Duration = Duration::from_secs(300);
 
 /// Done when a record has been delivered or spooled.
 pub type Receipt = Shared<BoxFuture<'static, ()>>;
@@ -29,6 +31,8 @@ pub struct Outlet {
     /// The batch that records join.
     open: Option<(Arc<Mutex<Draft>>, Receipt)>,
     failure: Option<Failure>,
+    /// Why it last gave a record back, and until when that is shown.
+    refusal: Option<(String, Instant)>,
     sends: Arc<Semaphore>,
     delivered: u64,
 }
@@ -51,6 +55,7 @@ impl Default for Outlet {
         Self {
             open: None,
             failure: None,
+            refusal: None,
             sends: Semaphore::new(SENDS_AT_ONCE).into(),
             delivered: 0,
         }
@@ -58,9 +63,10 @@ impl Default for Outlet {
 }
 
 impl Outlet {
-    pub fn describe(&self, state: &mut TargetState) {
+    pub fn describe(&self, state: &mut TargetState, now: Instant) {
         state.delivered = self.delivered;
-        state.failure = self.failure.as_ref().map(|it| it.why.clone());
+        let refusal = self.refusal.as_ref().filter(|it| now < it.1).map(|it| &it.0);
+        state.failure = self.failure.as_ref().map(|it| &it.why).or(refusal).cloned();
     }
 }
 
@@ -103,7 +109,7 @@ impl Feed {
         let is_well = || self.outlet(target, |it| it.failure.as_ref().is_none_or(is_over));
         // The spool is the cheaper, the fewer objects it has.
         self.sleep(if is_well() { upkeep.retry_after } else { upkeep.max_backoff }).await;
-        let (records, epoch) = {
+        let (mut records, epoch) = {
             let mut draft = draft.lock();
             draft.is_closed = true;
             (std::mem::take(&mut draft.records), draft.epoch)
@@ -111,7 +117,7 @@ impl Feed {
         let (mut may_send, mut backoff) = (is_well(), upkeep.backoff());
         let spooled = loop {
             if self.is_unwanted(target, epoch)
-                || (may_send && self.send_promptly(target, &records).await)
+                || (may_send && self.send_promptly(target, &mut records).await)
             {
                 break None;
             }
@@ -125,8 +131,9 @@ impl Feed {
         done.send(()).ok();
         // Or a node whose disks get none of the spool would never find the target well again.
         if let Some((home, name)) = spooled
+            && self.outlet(target, |it| it.failure.is_some())
             && self.take_turn(target)
-            && self.send(target, &records).await
+            && self.send(target, &mut records, None).await
         {
             self.coordinator.delete(&home, &name).await.ok();
         }
@@ -150,16 +157,22 @@ impl Feed {
         })
     }
 
-    async fn send_promptly(&self, target: &str, records: &[Record]) -> bool {
+    async fn send_promptly(&self, target: &str, records: &mut Vec<Record>) -> bool {
         let patience = self.upkeep.peer_timeout * PATIENCE;
-        let sent = self.node().env.runtime.within(patience, self.send(target, records)).await;
-        sent.unwrap_or_else(|| {
-            self.note_outcome(target, Err(format!("no answer within {patience:?}")))
+        let send = self.send(target, records, Some(patience));
+        self.node().env.runtime.within(patience, send).await.unwrap_or_else(|| {
+            self.note_outcome(target, Err(format!("no answer within {patience:?}")));
+            false
         })
     }
 
-    /// Whether `target` has taken them.
-    pub(crate) async fn send(&self, target: &str, records: &[Record]) -> bool {
+    /// Whether `target` has taken them all. Only those stay in `records` that it may lack.
+    pub(crate) async fn send(
+        &self,
+        target: &str,
+        records: &mut Vec<Record>,
+        patience: Option<Duration>,
+    ) -> bool {
         let sends = self.outlet(target, |it| it.sends.clone());
         let _turn = sends.acquire().await;
         let address = match self.node().peek_map().target(target) {
@@ -167,31 +180,37 @@ impl Feed {
             Target::Lost | Target::Removed(_) => None,
         };
         let outcome = match (address, self.courier.get()) {
-            (Some(address), Some(courier)) => courier.deliver(target, &address, records).await,
+            (Some(address), Some(courier)) => {
+                courier.deliver(target, &address, records, patience).await
+            }
             (Some(_), None) => Err("this node is starting".into()),
             (None, _) => Err("it has no address; run `cairn admin add-target` again".into()),
         };
-        self.note_outcome(target, outcome.map(|()| records.len()))
+        let taken = outcome.map(|Left { records: left, why }| {
+            (std::mem::replace(records, left).len().saturating_sub(records.len()), why)
+        });
+        self.note_outcome(target, taken);
+        records.is_empty()
     }
 
-    fn note_outcome(&self, target: &str, taken: Result<usize, String>) -> bool {
+    fn note_outcome(&self, target: &str, taken: Result<(usize, Option<String>), String>) {
         let now = self.node().now();
-        self.outlet(target, |outlet| {
-            match (taken, &mut outlet.failure) {
-                (Ok(count), failure) => {
-                    failure.take().inspect(|_| tracing::info!("the target {target} works again"));
-                    outlet.delivered += count as u64;
-                }
-                (Err(why), Some(it)) => (it.why, it.next_try) = (why, it.next_try.max(now)),
-                (Err(why), None) => {
-                    tracing::warn!(path = "feed-target-failed", "the target {target}: {why}");
-                    let mut backoff = self.upkeep.backoff();
-                    let next_try = now + backoff.next_delay();
-                    outlet.failure = Some(Failure { why, next_try, backoff });
+        self.outlet(target, |outlet| match (taken, &mut outlet.failure) {
+            (Ok((count, why)), failure) => {
+                failure.take().inspect(|_| tracing::info!("the target {target} works again"));
+                outlet.delivered += count as u64;
+                if let Some(why) = why {
+                    outlet.refusal = Some((why, now + REFUSAL_IS_SHOWN_FOR));
                 }
             }
-            outlet.failure.is_none()
-        })
+            (Err(why), Some(it)) => (it.why, it.next_try) = (why, it.next_try.max(now)),
+            (Err(why), None) => {
+                tracing::warn!(path = "feed-target-failed", "the target {target}: {why}");
+                let mut backoff = self.upkeep.backoff();
+                let next_try = now + backoff.next_delay();
+                outlet.failure = Some(Failure { why, next_try, backoff });
+            }
+        });
     }
 
     fn outlet<T>(&self, target: &str, work: impl FnOnce(&mut Outlet) -> T) -> T {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cairn_map::{Bucket, Map};
+use cairn_map::{Bucket, Map, Settings};
 use cairn_objects::{Error, ListQuery, VersionId};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,15 @@ pub struct ResyncCursor {
     bucket: String,
     after: Option<String>,
     after_id: Option<VersionId>,
+    #[serde(default)]
+    is_for_one_bucket: bool,
+}
+
+impl ResyncCursor {
+    /// The start of one that is only about this bucket.
+    pub fn of_bucket(name: &str) -> Self {
+        Self { bucket: name.into(), is_for_one_bucket: true, ..Self::default() }
+    }
 }
 
 /// What one step of a resync has done.
@@ -45,7 +54,7 @@ impl Feed {
     ) -> Result<Resynced, Error> {
         let map = self.coordinator.current_map().await?;
         let mut buckets = Vec::from_iter(homes(&map).chain(map.buckets_feeding(target)));
-        buckets.retain(|it| it.name >= at.bucket);
+        buckets.retain(|it| it.name == at.bucket || (it.name > at.bucket && !at.is_for_one_bucket));
         buckets.sort_by_key(|it| &it.name);
         let Some(&bucket) = buckets.first() else { return Ok(Resynced::default()) };
         let start_of = |it: &Bucket| ResyncCursor { bucket: it.name.clone(), ..Default::default() };
@@ -90,18 +99,26 @@ impl Feed {
         let query =
             ListQuery { after: at.after.clone(), limit: PAGE_VERSIONS, ..Default::default() };
         let page = self.coordinator.list_versions(bucket, &query, at.after_id).await?;
-        let (seen_ms, mut receipts) = (self.node().env.runtime.wall_ms(), Vec::new());
+        let seen_ms = self.node().env.runtime.wall_ms();
+        let (mut events, mut copies) = (Vec::new(), Vec::new());
         for (name, listed) in &page.entries {
             let (version_id, version) = (listed.info.version_id, listed.info.version);
             let sighting =
                 Sighting { bucket, name, version_id, version, object: Some(listed.info), seen_ms };
-            let rules = bucket.settings.feed_rules();
-            let rules = rules.filter(|it| it.target == target && it.covers(name.as_bytes()));
-            let records = rules.filter_map(|it| sighting.record(it, false));
-            receipts.extend(records.map(|it| self.submit(target, map.epoch(), it)));
+            let Settings { events: for_events, replication, .. } = &bucket.settings;
+            for (rules, records) in [(for_events, &mut events), (replication, &mut copies)] {
+                let rules =
+                    rules.0.iter().filter(|it| it.target == target && it.covers(name.as_bytes()));
+                records.extend(rules.filter_map(|it| sighting.record(it, false)));
+            }
         }
-        let records = receipts.len() as u64;
-        for receipt in receipts {
+        let records = (events.len() + copies.len()) as u64;
+        // From there all nodes share the copying.
+        if !copies.is_empty() {
+            self.put_in_spool(target, map.epoch(), &copies).await?;
+        }
+        let submit = |record| self.submit(target, map.epoch(), record);
+        for receipt in Vec::from_iter(events.into_iter().map(submit)) {
             receipt.await;
         }
         let after_id = page.entries.last().map(|(_, it)| it.marker());

@@ -1,7 +1,7 @@
 //! Where batches wait for a target: ordinary objects, in a bucket whose name no client can use.
 //!
-//! Each is called `TARGET/EPOCH/RANDOM`, and its ETag is the number of its records. So a disk's own
-//! index shows what waits, for whom and since when, and nobody lists the bucket.
+//! Each is called `TARGET/EPOCH/RANDOM`, and its ETag is when the first of its records was read, and their
+//! number. So a disk's own index shows what waits, for whom and since when, and nobody lists the bucket.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,7 +36,7 @@ pub(crate) fn homes(map: &Map) -> impl Iterator<Item = &Arc<Bucket>> {
 /// A batch's bucket, and its name there.
 pub(crate) type Place = (Arc<Bucket>, String);
 
-fn parse(name: &str) -> Option<(&str, Epoch)> {
+pub(crate) fn parse(name: &str) -> Option<(&str, Epoch)> {
     let (target, rest) = name.split_once('/')?;
     Some((target, Epoch(u64::from_str_radix(rest.split_once('/')?.0, 16).ok()?)))
 }
@@ -71,12 +71,19 @@ impl Feed {
         self.prepare_spool().await?;
         let home = homes(&self.node().peek_map()).next().cloned().ok_or(Error::Unavailable)?;
         let name = format!("{target}/{:016x}/{:016x}", epoch.0, self.node().env.runtime.random());
+        let place = (home, name);
+        self.write_batch(&place, records).await?;
+        tracing::debug!(path = "feed-spooled", "{}", place.1);
+        Ok(place)
+    }
+
+    async fn write_batch(&self, (home, name): &Place, records: &[Record]) -> Result<(), Error> {
         let body = encode_batch(records);
-        let mut put = self.coordinator.put(&home, &name, body.len() as u64);
+        let oldest_ms = records.iter().map(|it| it.seen_ms).min().unwrap_or_default();
+        let etag = u128::from(oldest_ms) << 64 | records.len() as u128;
+        let mut put = self.coordinator.put(home, name, body.len() as u64);
         put.write(body).await?;
-        put.commit((records.len() as u128).to_be_bytes(), Bytes::new()).await?;
-        tracing::debug!(path = "feed-spooled", "{name}");
-        Ok((home, name))
+        put.commit(etag.to_be_bytes(), Bytes::new()).await.map(drop)
     }
 
     /// Even a batch that may have been deleted is read: its records were true, and may come twice.
@@ -137,9 +144,10 @@ impl Feed {
                             continue;
                         }
                         let Waiting { backlog, batches } = found.entry(target.into()).or_default();
+                        let etag = u128::from_be_bytes(object.attributes.etag);
                         backlog.add(Backlog {
-                            records: u128::from_be_bytes(object.attributes.etag) as u64,
-                            oldest_ms: Some(object.attributes.modified_ms),
+                            records: etag as u64,
+                            oldest_ms: Some((etag >> 64) as u64),
                             damaged_batches: stat.is_damaged().into(),
                         });
                         let was_tried =
@@ -175,7 +183,7 @@ impl Feed {
             last = Some(name.clone());
             let is_done = is_unwanted
                 || match self.read_batch(&place).await {
-                    Ok(records) => self.send(&target, &records).await,
+                    Ok(records) => self.send_batch(&target, &place, records).await,
                     Err(_) => false,
                 };
             if is_done && self.coordinator.delete(home, name).await.is_ok() {
@@ -184,5 +192,16 @@ impl Feed {
             }
         }
         (target, last, is_any_gone)
+    }
+
+    /// Whether all of it is taken. If some is, the rest keeps the batch's name, so that a listing of
+    /// the spool cannot miss it.
+    async fn send_batch(&self, target: &str, place: &Place, mut records: Vec<Record>) -> bool {
+        let count = records.len();
+        let is_taken = self.send(target, &mut records, None).await;
+        if !is_taken && records.len() < count && self.write_batch(place, &records).await.is_ok() {
+            tracing::debug!(path = "feed-batch-shrunk", "{}", place.1);
+        }
+        is_taken
     }
 }

@@ -91,6 +91,8 @@ pub enum Privilege {
     KeyDepth(BucketId),
     /// A bucket's rules for events, likewise.
     Events(BucketId),
+    /// A bucket's rules for a second site, likewise.
+    Replication(BucketId),
 }
 
 impl Privilege {
@@ -108,6 +110,7 @@ impl Privilege {
             | Self::Encryption(id)
             | Self::KeyDepth(id)
             | Self::Events(id)
+            | Self::Replication(id)
             | Self::Versioning(id) => Some(id),
             Self::AllBuckets(_) | Self::Creation(_) | Self::Recovered(_) => None,
         }

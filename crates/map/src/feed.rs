@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Bucket, BucketId, Epoch, FeedRule, FeedRules, Map, Refusal, Topic};
+use crate::{Bucket, BucketId, Epoch, FeedRule, FeedRules, Map, Privilege, Refusal, Topic};
 
 /// What a drive has in place of a target's address.
 pub(crate) const WITHHELD: &str = "withheld";
@@ -66,6 +66,12 @@ impl Map {
     /// The buckets whose rules name a target.
     pub fn buckets_feeding<'a>(&'a self, target: &'a str) -> impl Iterator<Item = &'a Arc<Bucket>> {
         self.fed_buckets().filter(move |it| it.settings.feed_rules().any(|it| it.target == target))
+    }
+
+    /// When a bucket's rules for a second site were last set. They are told of all that is born from then on.
+    pub fn replication_set_in(&self, id: BucketId) -> Epoch {
+        let count = self.withdrawals.get(&Privilege::Replication(id));
+        Epoch(count.map_or(0, |it| it.saturating_sub(1)))
     }
 
     pub(crate) fn require_targets(&self, rules: &FeedRules) -> Result<(), Refusal> {
@@ -137,6 +143,22 @@ mod tests {
         assert_eq!(told(&map, "dogs/1", map.epoch()), ["b"]);
         assert_eq!(Map::decode(&map.encode()).as_ref(), Ok(&map));
         assert_eq!(Checksum::of(&before).updated(&before, &map), Checksum::of(&map));
+    }
+
+    #[test]
+    fn rules_for_a_second_site_are_dated_and_feed_beside_those_for_events() {
+        let mut map = founded();
+        let (bucket, rule) =
+            (map.last_bucket, FeedRule { target: "b".into(), ..Default::default() });
+        let setting = Setting::Replication(FeedRules([rule].into()));
+        map.apply(&[Change::Configure { bucket, setting }]).unwrap();
+        let set_in = map.epoch();
+        set(&mut map, &[("a", "")]).unwrap();
+        assert_eq!(map.replication_set_in(bucket), set_in);
+        assert_eq!(told(&map, "key", set_in), ["b"]);
+        assert_eq!(told(&map, "key", map.epoch()), ["a", "b"]);
+        assert_eq!(map.apply(&[target("b", "")]), Err(Refusal::TargetInUse("photos".into())));
+        assert_eq!(Map::decode(&map.encode()).as_ref(), Ok(&map));
     }
 
     #[test]

@@ -23,7 +23,8 @@ impl Map {
         match change {
             Change::Configure { setting, .. } => match *setting {
                 Setting::Versioning(_) | Setting::Lock(_) | Setting::Lifecycle(_) => true,
-                Setting::Encryption(_) | Setting::KeyDepth(_) | Setting::Events(_) => true,
+                Setting::Encryption(_) | Setting::KeyDepth(_) => true,
+                Setting::Events(_) | Setting::Replication(_) => true,
                 Setting::PublicRead(public) => public < Public::Listed && self.fences_rights(),
                 Setting::Cors(_) | Setting::Tags(_) | Setting::Quota(_) => false,
             },
@@ -52,7 +53,7 @@ impl Map {
                 Setting::Lifecycle(_) => last_fence_if(was_withdrawn || setting != setting.off()),
                 Setting::PublicRead(_) => last_fence_if(was_withdrawn && self.fences_rights()),
                 Setting::Encryption(_) | Setting::KeyDepth(_) => last_fence_if(was_withdrawn),
-                Setting::Events(_) => last_fence_if(was_withdrawn),
+                Setting::Events(_) | Setting::Replication(_) => last_fence_if(was_withdrawn),
                 // No object is kept, destroyed or shown on account of these.
                 Setting::Cors(_) | Setting::Tags(_) | Setting::Quota(_) => Epoch(0),
             }

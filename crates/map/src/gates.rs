@@ -152,7 +152,8 @@ impl Privilege {
             | Self::Recovered(_) => Level::FIRST,
             Self::Tags(_) => Level::BUCKET_TAGS,
             Self::UploadRules(_) => Level::THIRD,
-            Self::Encryption(_) | Self::KeyDepth(_) | Self::Events(_) => Level::FOURTH,
+            Self::Encryption(_) | Self::KeyDepth(_) => Level::FOURTH,
+            Self::Events(_) | Self::Replication(_) => Level::FOURTH,
             Self::Versioning(_) | Self::Lock(_) => Level::FIRST,
         }
     }

@@ -198,11 +198,13 @@ pub enum Rule {
     FeedReadsAtQuorum,
     /// A key stays owed until that is as high as the owner's own entry.
     FeedAwaitsItsOwnEntry,
+    /// A version expires only once each second site of its bucket has answered that it has it.
+    ExpiryAwaitsTheSecondSite,
 }
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 94] = [
+    pub const ALL: [Self; 95] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -297,5 +299,6 @@ impl Rule {
         Self::FeedChoosesByBirth,
         Self::FeedReadsAtQuorum,
         Self::FeedAwaitsItsOwnEntry,
+        Self::ExpiryAwaitsTheSecondSite,
     ];
 }

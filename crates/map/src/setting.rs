@@ -37,6 +37,8 @@ pub enum Setting {
     KeyDepth(u8),
     /// See [`Settings::events`].
     Events(FeedRules),
+    /// See [`Settings::replication`].
+    Replication(FeedRules),
 }
 
 /// What becomes of a setting in a map that was restored or rebuilt from before its last change.
@@ -57,7 +59,8 @@ impl Setting {
             Self::Tags(_) | Self::Versioning(_) | Self::Lock(_) | Self::Quota(_) => {
                 AfterRestore::Kept
             }
-            Self::Encryption(_) | Self::KeyDepth(_) | Self::Events(_) => AfterRestore::Kept,
+            Self::Encryption(_) | Self::KeyDepth(_) => AfterRestore::Kept,
+            Self::Events(_) | Self::Replication(_) => AfterRestore::Kept,
         }
     }
 
@@ -74,6 +77,7 @@ impl Setting {
             Self::Encryption(_) => Privilege::Encryption(bucket),
             Self::KeyDepth(_) => Privilege::KeyDepth(bucket),
             Self::Events(_) => Privilege::Events(bucket),
+            Self::Replication(_) => Privilege::Replication(bucket),
         }
     }
 
@@ -89,7 +93,7 @@ impl Setting {
             Self::KeyDepth(_) => 0,
             Self::Cors(bytes) | Self::Tags(bytes) | Self::Encryption(bytes) => bytes.len(),
             Self::Lifecycle(rules) => rules.size_bytes(),
-            Self::Events(rules) => rules.size_bytes(),
+            Self::Events(rules) | Self::Replication(rules) => rules.size_bytes(),
         }
     }
 }
@@ -135,6 +139,9 @@ pub struct Settings {
     /// Which of its writes are sent to whom, as events.
     #[serde(skip)]
     pub events: FeedRules,
+    /// Which of its objects are copied to which second site.
+    #[serde(skip)]
+    pub replication: FeedRules,
 }
 
 impl Settings {
@@ -151,6 +158,7 @@ impl Settings {
             encryption,
             key_depth,
             events,
+            replication,
         } = self.clone();
         [
             Setting::PublicRead(public_read),
@@ -163,13 +171,14 @@ impl Settings {
             Setting::Encryption(encryption),
             Setting::KeyDepth(key_depth),
             Setting::Events(events),
+            Setting::Replication(replication),
         ]
         .into_iter()
     }
 
     /// All the rules that name a target.
     pub fn feed_rules(&self) -> impl Iterator<Item = &FeedRule> {
-        self.events.0.iter()
+        self.events.0.iter().chain(&*self.replication.0)
     }
 
     /// Those that are on, and that the encoding of a bucket has no field for.
@@ -190,6 +199,7 @@ impl Settings {
             Setting::Encryption(it) => Setting::Encryption(replace(&mut self.encryption, it)),
             Setting::KeyDepth(it) => Setting::KeyDepth(replace(&mut self.key_depth, it)),
             Setting::Events(it) => Setting::Events(replace(&mut self.events, it)),
+            Setting::Replication(it) => Setting::Replication(replace(&mut self.replication, it)),
         }
     }
 

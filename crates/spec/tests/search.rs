@@ -115,7 +115,8 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::FeedSearchesItsIndex
         | Rule::FeedChoosesByBirth
         | Rule::FeedReadsAtQuorum
-        | Rule::FeedAwaitsItsOwnEntry => return None,
+        | Rule::FeedAwaitsItsOwnEntry
+        | Rule::ExpiryAwaitsTheSecondSite => return None,
         // The model has one register for a name. The simulator's `versions` tests miss these.
         Rule::ReserveByName
         | Rule::WriteBackTombstones

@@ -9,6 +9,7 @@ use cairn_store::Handle;
 use futures::future::BoxFuture;
 use tokio::sync::Notify;
 
+use crate::feed::Feed;
 use crate::maintenance::Maintenance;
 use crate::message::{Answer, Call, Question, Refusal, Reply, Request, Response};
 use crate::node::Service;
@@ -24,6 +25,8 @@ pub struct Server {
     pub node: Arc<Node>,
     pub guard: Arc<RestoreGuard>,
     pub coordinator: Arc<Coordinator>,
+    /// Set before any disk is attached, unless nothing keeps the node up.
+    pub feed: OnceLock<Arc<Feed>>,
     /// Answers questions about upkeep.
     pub upkeep: OnceLock<Answerer>,
     replicas: ArcSwap<BTreeMap<DiskId, Arc<Replica>>>,
@@ -36,7 +39,8 @@ impl Server {
     pub fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
         let coordinator = Coordinator::new(node.clone(), guard.clone());
         let (upkeep, replicas, attached) = Default::default();
-        let server = Arc::new(Self { node, guard, coordinator, upkeep, replicas, attached });
+        let feed = OnceLock::new();
+        let server = Arc::new(Self { node, guard, coordinator, feed, upkeep, replicas, attached });
         server.node.service.get_or_init(|| Arc::<Self>::downgrade(&server));
         server
     }
@@ -48,7 +52,9 @@ impl Server {
         self.change_replicas(|replicas| drop(replicas.insert(disk, replica.clone())));
         self.attached.notify_waiters();
         let (node, guard, coordinator) = (node.clone(), guard.clone(), coordinator.clone());
-        self.node.spawn(Maintenance { node, guard, coordinator, replica: replica.clone() }.run());
+        let feed = self.feed.get().cloned();
+        let maintenance = Maintenance { node, guard, coordinator, feed, replica: replica.clone() };
+        self.node.spawn(maintenance.run());
         replica
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use cairn_cluster::feed::{Courier, Record};
+use cairn_cluster::feed::{Courier, Left, Record};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -82,14 +82,15 @@ impl Courier for Couriers {
         target: &'a str,
         address: &'a str,
         records: &'a [Record],
-    ) -> BoxFuture<'a, Result<(), String>> {
+        _: Option<std::time::Duration>,
+    ) -> BoxFuture<'a, Result<Left, String>> {
         Box::pin(async move {
             let client = self.client(target, address).await?;
             for records in records.chunks(webhook::RECORDS_PER_POST) {
                 let (client, body) = (client.clone(), events::document(records, &self.region));
                 blocking(move || client.post(&body)).await?;
             }
-            Ok(())
+            Ok(Left::default())
         })
     }
 }

@@ -94,6 +94,7 @@ impl Map {
             | Privilege::Encryption(_)
             | Privilege::KeyDepth(_)
             | Privilege::Events(_)
+            | Privilege::Replication(_)
             | Privilege::Versioning(_) => self
                 .setting_under(privilege)
                 .map_or(Ok(()), |(bucket, setting)| self.configure(bucket, &setting.off())),

@@ -37,7 +37,7 @@ impl Map {
     /// For a change that an owner makes, and that no disk has recalled.
     pub(super) fn configure_as_asked(&mut self, id: BucketId, new: &Setting) -> Applied {
         self.check_room_for(id, new)?;
-        if let Setting::Events(rules) = new {
+        if let Setting::Events(rules) | Setting::Replication(rules) = new {
             self.require_targets(rules)?;
         }
         self.configure(id, new)?;
@@ -117,7 +117,7 @@ impl Map {
         if matches!(new, Setting::Encryption(_) | Setting::KeyDepth(_)) && old != *new {
             self.fenced_at = self.epoch;
         }
-        if matches!(new, Setting::Events(_)) && old != *new {
+        if matches!(new, Setting::Events(_) | Setting::Replication(_)) && old != *new {
             self.date_feeds(id);
         }
         Ok(old)

@@ -68,7 +68,8 @@ impl Coordinator {
             Setting::Lock(lock) => lock.is_some() && map.obeys(Rule::ModeBarrier),
             Setting::Lifecycle(_) => map.obeys(Rule::LifecycleBarrier),
             Setting::PublicRead(public) => public < Public::Listed && map.fences_rights(),
-            Setting::Encryption(_) | Setting::KeyDepth(_) | Setting::Events(_) => true,
+            Setting::Encryption(_) | Setting::KeyDepth(_) => true,
+            Setting::Events(_) | Setting::Replication(_) => true,
             Setting::Cors(_) | Setting::Tags(_) | Setting::Quota(_) => false,
         };
         if needs_barrier { self.barrier(id).await } else { Ok(()) }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cairn_cluster::Error;
-use cairn_cluster::feed::ResyncCursor;
+use cairn_cluster::feed::{ResyncCursor, Sent};
 use cairn_map::{Change, FeedRule, FeedRules, NodeId, Setting, Target, Topic, WriteKind};
 
 use super::machinery::{SinkHealth, dice, executor, trace};
@@ -21,7 +21,7 @@ pub fn events_rule(prefix: &str) -> FeedRule {
     FeedRule { id, target, prefix, kinds: kinds.into(), ..FeedRule::default() }
 }
 
-/// One that wants every write, as a second site would.
+/// One that wants every write. It is set as a rule for a second site.
 pub fn mirror_rule() -> FeedRule {
     let mut rule = FeedRule { id: "mirror".into(), target: "mirror".into(), ..events_rule("") };
     rule.kinds.insert(WriteKind::Amendment);
@@ -35,10 +35,18 @@ impl World {
         for rule in rules {
             self.add_target(through, &rule.target, true).await?;
         }
-        let (bucket, setting) = (self.bucket.id, Setting::Events(FeedRules(rules.into())));
-        let machine = self.machine(through);
-        let set =
-            machine.perform(async move |it| it.coordinator().configure(bucket, setting).await);
+        let (mirrors, events): (Vec<_>, Vec<_>) =
+            rules.iter().cloned().partition(|it| it.target == mirror_rule().target);
+        let (bucket, machine) = (self.bucket.id, self.machine(through));
+        let set = machine.perform(async move |it| {
+            it.coordinator().configure(bucket, Setting::Events(FeedRules(events.into()))).await?;
+            if mirrors.is_empty() {
+                return Ok(());
+            }
+            it.coordinator()
+                .configure(bucket, Setting::Replication(FeedRules(mirrors.into())))
+                .await
+        });
         set.await.unwrap_or(Err(Error::Unavailable))?;
         tracing::info!("the feed has promised {rules:?}");
         self.feed.promise(rules);
@@ -77,18 +85,32 @@ impl World {
                 step += usize::from(self.take_feed_step(step).await);
                 executor::sleep(dice::up_to(ms(4000))).await;
                 if dice::chance(0.05) {
-                    executor::timeout(ms(2000), self.resync(self.any_machine().id, "events")).await;
+                    let target = dice::one_of(["events", "mirror"]);
+                    executor::timeout(ms(2000), self.resync(self.any_machine().id, target)).await;
                 }
             }
         };
         let upset = async {
-            use SinkHealth::{Down, Flaky, Stalled, Well};
+            use SinkHealth::{Down, Flaky, Slow, Stalled, Well};
             while goes_on() {
-                self.sink.set_health(dice::one_of([Well, Well, Down, Stalled, Flaky]));
+                self.sink.set_health(dice::one_of([Well, Well, Down, Stalled, Flaky, Slow]));
                 executor::sleep(ms(dice::within(200..2000))).await;
             }
         };
-        futures::join!(set_rules, upset);
+        let ask = async {
+            while goes_on() {
+                executor::timeout(ms(2000), self.check_what_is_sent(self.any_machine().id)).await;
+                executor::sleep(ms(1000)).await;
+            }
+        };
+        futures::join!(set_rules, upset, ask);
+    }
+
+    /// Asks a node what the second site is known to have, and holds it to that. Gives its answer.
+    pub async fn check_what_is_sent(&self, through: NodeId) -> Option<Sent> {
+        let machine = self.machine(through);
+        let ask = machine.perform(async |it| it.feed.sent_by("mirror", it.node().map()).await);
+        ask.await?.ok()?.inspect(|it| oracle::check_sent(self, it))
     }
 
     /// Whether the rules of that step are acknowledged.

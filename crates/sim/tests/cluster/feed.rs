@@ -149,6 +149,44 @@ fn a_target_that_is_down_holds_up_no_floor_and_loses_nothing_in_a_blackout() {
 }
 
 #[test]
+fn what_a_target_gives_back_waits_and_what_it_has_taken_is_not_sent_again() {
+    let counters = holds_with(fed, async |stage| {
+        for name in ["k1", "k2", "k3", "k4"] {
+            stage.client(WRITER).put(name, 10).await.unwrap();
+        }
+        feed(&stage, &[mirror_rule()]).await?;
+        stage.sink.set_health(SinkHealth::Slow);
+        assert_eq!(stage.resync(READER, "mirror").await, Ok(0));
+        until("it is sent", || told(&stage, "mirror").len() >= 5 && spooled_records(&stage) == 0)
+            .await?;
+        assert_eq!(told(&stage, "mirror").len(), 5);
+        Ok(())
+    });
+    assert_eq!(counters.get("feed-target-failed"), 0);
+    assert!(counters.get("feed-batch-shrunk") > 0);
+}
+
+#[test]
+fn a_write_counts_as_sent_once_the_floor_has_passed_it_and_its_batch_is_gone() {
+    holds_with(fed, async |stage| {
+        feed(&stage, &[mirror_rule()]).await?;
+        stage.sink.set_health(SinkHealth::Down);
+        stage.put().await?;
+        let (key, drive) = (stage.store_key(KEY), stage.machine(A).drives().remove(0));
+        let version = drive.contents().autopsy().stat(&key).unwrap().version;
+        let is_sent = async || {
+            stage.check_what_is_sent(READER).await.is_some_and(|it| it.covers(&key, version))
+        };
+        assert!(!is_sent().await);
+        stage.raise_the_floor().await?;
+        assert!(!is_sent().await);
+        stage.sink.set_health(SinkHealth::Well);
+        until_nothing(async || (!is_sent().await).then(|| "it is not known to be sent".into()))
+            .await
+    });
+}
+
+#[test]
 fn the_spool_of_a_removed_target_is_deleted_unsent() {
     holds_with(fed, async |stage| {
         stage.add_target(WRITER, "gone", true).await.unwrap();

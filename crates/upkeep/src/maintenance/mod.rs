@@ -13,6 +13,7 @@ use std::sync::Arc;
 use futures::future::{join4, select};
 
 use self::lifecycle::Filters;
+use crate::feed::Feed;
 use crate::{Coordinator, Node, Replica, RestoreGuard};
 
 /// The maintenance of one disk.
@@ -20,6 +21,7 @@ pub struct Maintenance {
     pub node: Arc<Node>,
     pub guard: Arc<RestoreGuard>,
     pub coordinator: Arc<Coordinator>,
+    pub feed: Option<Arc<Feed>>,
     pub replica: Arc<Replica>,
 }
 

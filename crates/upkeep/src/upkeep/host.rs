@@ -175,7 +175,9 @@ impl Host {
             name: enrolment.name.clone(),
             process: ProcessId(env.runtime.random()),
             twin_watch: Latch::default(),
-            feed: Feed::new(server.coordinator.clone(), upkeep.clone()),
+            feed: (server.feed)
+                .get_or_init(|| Feed::new(server.coordinator.clone(), upkeep.clone()))
+                .clone(),
             server,
             node,
             guard,

@@ -8,7 +8,7 @@ use cairn_store::Key;
 use super::walk::{Next, Walk};
 use crate::coordinator::alone;
 use crate::coordinator::get::{Subject, undisputed};
-use crate::coordinator::list::{Item, Scope, page_of};
+use crate::coordinator::list::{Item, Reach, Scope, page_of};
 use crate::coordinator::quorum_read::Goal;
 use crate::key::{self, Kind};
 use crate::{Error, ListQuery, ListedVersion, Listing, ObjectInfo, Position, Registers, VersionId};
@@ -49,7 +49,17 @@ impl Registers {
         query: &ListQuery,
         after_id: Option<VersionId>,
     ) -> Result<Listing<ListedVersion>, Error> {
-        alone::allowed(self.page_of_versions(bucket, query, after_id)).await
+        alone::allowed(self.page_of_versions(bucket, query, after_id, false)).await
+    }
+
+    /// The same for only the name that is `query.prefix`. That takes one partition, and not all.
+    pub async fn list_versions_of_one(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        query: &ListQuery,
+        after_id: Option<VersionId>,
+    ) -> Result<Listing<ListedVersion>, Error> {
+        alone::allowed(self.page_of_versions(bucket, query, after_id, true)).await
     }
 
     async fn page_of_versions(
@@ -57,13 +67,19 @@ impl Registers {
         bucket: &Bucket,
         query: &ListQuery,
         after_id: Option<VersionId>,
+        is_of_one: bool,
     ) -> Result<Listing<ListedVersion>, Error> {
         let mut resumed = None;
-        let scope = Scope::of(bucket, Kind::Object, query, |after| {
+        let mut scope = Scope::of(bucket, Kind::Object, query, |after| {
             let null = key::stored(bucket, after)?;
             resumed = after_id.map(|id| (null.clone(), id));
             Ok(if after_id.is_some() { null } else { key::successor(&null) })
         })?;
+        if is_of_one {
+            let end = key::successor(&scope.anchor);
+            (scope.range, scope.reach) =
+                (scope.range.start.min(end.clone())..end, Reach::Partition);
+        }
         let limit = query.limit.saturating_add(1);
         let mut walk = Walk { limit, ..Walk::default() };
         // The name that is being listed, and where its current version stands.

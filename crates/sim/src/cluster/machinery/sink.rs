@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cairn_cluster::feed::{Courier, Record};
+use cairn_cluster::feed::{Courier, Left, Record};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -30,6 +30,8 @@ pub enum SinkHealth {
     Stalled,
     /// It may be slow, and be taken in part or whole, and still fail.
     Flaky,
+    /// Its first record may be taken, and the others are given back.
+    Slow,
 }
 
 /// One record that the sink has taken.
@@ -70,11 +72,13 @@ impl Courier for Sink {
         target: &'a str,
         _: &'a str,
         records: &'a [Record],
-    ) -> BoxFuture<'a, Result<(), String>> {
+        _: Option<Duration>,
+    ) -> BoxFuture<'a, Result<Left, String>> {
         Box::pin(async move {
             let health = *self.health.lock();
             let (delay, taken, is_answered) = match health {
                 SinkHealth::Well => (Duration::from_millis(1), records.len(), true),
+                SinkHealth::Slow => (Duration::from_millis(1), dice::within(0..=1), true),
                 SinkHealth::Down => (Duration::from_millis(1), 0, false),
                 SinkHealth::Stalled => (LONGEST_STALL, 0, false),
                 SinkHealth::Flaky if dice::chance(0.5) => {
@@ -88,7 +92,8 @@ impl Courier for Sink {
             self.take(target, &records[..taken]);
             executor::sleep(delay / 2).await;
             trace::count(if is_answered { "deliveries" } else { "failed deliveries" });
-            is_answered.then_some(()).ok_or_else(|| format!("it is {health:?}"))
+            let left = Left { records: records[taken..].into(), why: None };
+            is_answered.then_some(left).ok_or_else(|| format!("it is {health:?}"))
         })
     }
 }

@@ -16,6 +16,7 @@ use cairn_cluster::{ObjectInfo, Position, VersionId};
 use cairn_map::{Expiration, LifecycleRule, Map};
 use cairn_store::{Key, Version};
 
+use super::feed::expired_unsent;
 use super::stacks::first_lapse;
 use super::{Line, Request, Sight, model_id, model_version};
 use crate::Violation;
@@ -187,6 +188,13 @@ impl Expiries {
                 && !world.stacks.was_delete_sent(null, info.version_id, at)
         };
         let Some(deleted) = version.deleted.filter(is_ours) else { return Ok(()) };
+        let put_at = world.history.start_of_put(info).filter(|_| !info.is_marker());
+        if put_at.is_some_and(|at| expired_unsent(world, &version.register, at, deleted)) {
+            return Err(Violation(format!(
+                "the feed has not sent {:?}, which has expired",
+                version.register
+            )));
+        }
         let may_exist = |it: &&Stored| {
             it.written <= deleted
                 && (!world.stacks.was_deleted(null, it.info.version_id, it.flushed..deleted)

@@ -8,7 +8,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use cairn_cluster::feed::{Record, decode_batch, is_spool};
+use cairn_cluster::feed::{Record, Sent, decode_batch, is_spool};
 use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{ObjectInfo, Operation};
 use cairn_map::{Epoch, FeedRule, Map, WriteKind};
@@ -17,7 +17,7 @@ use cairn_store::{Key, Stat, Version};
 use super::copies::Copies;
 use super::limits::Write;
 use crate::cluster::machinery::{Arrival, Drive, executor, trace};
-use crate::cluster::{Value, World, ms};
+use crate::cluster::{Value, World, mirror_rule, ms};
 
 /// What the feed has promised, and what it has delivered.
 #[derive(Default)]
@@ -217,7 +217,7 @@ pub async fn watch(world: &World) {
         executor::sleep(ms(100) + world.history.time_to_look()).await;
         world.feed.review(world);
         let mut passed = untold(world);
-        passed.retain(|(key, write, _)| has_floor_passed(world, key, write));
+        passed.retain(|(key, write, _)| has_floor_passed(world, &world.map(), key, write));
         if passed.is_empty() || may_need_a_resync(world) {
             continue;
         }
@@ -235,10 +235,50 @@ pub async fn watch(world: &World) {
     }
 }
 
+/// The second site must have all that clients would be told that it has.
+pub fn check_sent(world: &World, sent: &Sent) {
+    if may_need_a_resync(world) {
+        return;
+    }
+    world.feed.review(world);
+    trace::count("proofs of sending checked");
+    let is_wrong = |(key, write, rule): &(Key, Write, FeedRule)| {
+        *rule == mirror_rule()
+            && sent.covers(key, write.version)
+            && has_floor_passed(world, sent.map(), key, write)
+    };
+    if let Some((key, write, _)) = untold(world).into_iter().find(is_wrong) {
+        executor::fail(format!("the feed has called {:?} of {key:?} sent", write.version));
+    }
+}
+
+/// Whether an object that was put at `written` and has expired at `expired` was owed to the second site,
+/// which lacked it then.
+pub(super) fn expired_unsent(
+    world: &World,
+    key: &Key,
+    written: Duration,
+    expired: Duration,
+) -> bool {
+    let is_it = |it: &Arrival| {
+        it.at <= expired
+            && it.target == mirror_rule().target
+            && it.record.object.is_some()
+            && register(world, &it.record) == *key
+    };
+    if !world.feed.promised(world, key, written).contains(&mirror_rule())
+        || may_need_a_resync(world)
+    {
+        return false;
+    }
+    trace::count("expiries checked against the second site");
+    !world.sink.arrivals_after(0).iter().any(is_it)
+}
+
 /// Whether the floor is above `write`, by rounds that began after that was acknowledged.
-fn has_floor_passed(world: &World, key: &Key, write: &Write) -> bool {
+fn has_floor_passed(world: &World, map: &Map, key: &Key, write: &Write) -> bool {
     let partition = |map: &Map| map.partition(key::partition(map, key)?);
-    partition(&world.map()).is_some_and(|now| {
+    partition(map).is_some_and(|now| {
         write.version.born_in() < now.floor.0
             && partition(&world.registry.map_at(write.told)).is_some_and(|it| it.seal < now.floor)
     })

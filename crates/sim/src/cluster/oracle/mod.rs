@@ -31,7 +31,7 @@ pub use errors::{
     is_rightly_doubted, may_be_in_doubt, may_have_been_given_up, may_have_diverged, was_buried,
 };
 pub use expiries::Expiries;
-pub use feed::{Feed, is_in_spool, may_need_a_resync, missed_event};
+pub use feed::{Feed, check_sent, is_in_spool, may_need_a_resync, missed_event};
 pub use flushed::check_acknowledgement;
 pub use history::History;
 pub use last_copy::check_destructions;

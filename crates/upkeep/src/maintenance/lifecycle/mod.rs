@@ -8,6 +8,7 @@ mod covers;
 mod cursor;
 mod passes;
 mod search;
+mod unsent;
 
 use std::sync::Arc;
 use std::time::Duration;

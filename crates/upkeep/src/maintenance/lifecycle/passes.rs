@@ -133,7 +133,12 @@ impl<'a> Passes<'a> {
         if let Err(error) = pass.search.outcome
             && let Some(bucket) = node.map().bucket(bucket)
         {
-            job.fail(format_args!("not all that is due in {} has expired: {error}", bucket.name));
+            let why: &dyn std::fmt::Display = if pass.search.awaits_a_second_site {
+                &"its second site lacks some"
+            } else {
+                &error
+            };
+            job.fail(format_args!("not all that is due in {} has expired: {why}", bucket.name));
             next = next.min(node.now() + now.day().0 / RETRIES_PER_DAY);
         }
         let entry = self.schedule.get_mut(&bucket);
@@ -161,8 +166,15 @@ impl Maintenance {
         if !search.has_its_rules() {
             return;
         }
+        let unsent = job.wait(Blocker::Peers, Box::pin(self.unsent(batch))).await;
+        if !unsent.is_empty() {
+            tracing::debug!(path = "expiry-awaits-the-second-site", "{unsent:?}");
+            search.outcome = Err(Error::Unavailable);
+            search.awaits_a_second_site = true;
+        }
         let (node, began) = (&self.node, self.node.now());
         let names = batch.chunk_by(|one, other| one.null == other.null);
+        let names = names.filter(|it| !unsent.contains(&it[0].null));
         let expired = join_all(names.map(|it| self.expire_in_turn(job, it)));
         search.outcome =
             job.wait(Blocker::Peers, expired).await.into_iter().fold(search.outcome, Result::and);

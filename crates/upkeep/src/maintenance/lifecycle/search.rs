@@ -38,6 +38,8 @@ pub struct Search<'a> {
     found_writes: usize,
     /// An error if some version could not be judged, or not be expired.
     pub outcome: Result<(), Error>,
+    /// Whether that is because one has yet to be sent.
+    pub awaits_a_second_site: bool,
 }
 
 /// The name whose versions are being judged.
@@ -86,6 +88,7 @@ impl<'a> Search<'a> {
             found: Vec::new(),
             found_writes: 0,
             outcome: Ok(()),
+            awaits_a_second_site: false,
         }
     }
 

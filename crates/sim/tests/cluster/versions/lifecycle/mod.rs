@@ -8,6 +8,7 @@ mod locks;
 mod lost_rules;
 mod outages;
 mod races;
+mod second_site;
 mod split_clocks;
 mod withdrawals;
 
