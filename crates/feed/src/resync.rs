@@ -41,6 +41,9 @@ pub struct Resynced {
     pub records: u64,
     /// How many batches it has deleted from the spool, as no copy could be read.
     pub discarded_batches: u64,
+    /// The name of the batch that it has spooled for a second site.
+    #[serde(skip)]
+    pub batch: Option<String>,
     /// Where the next step begins, if there is one.
     pub next: Option<ResyncCursor>,
 }
@@ -114,15 +117,16 @@ impl Feed {
         }
         let records = (events.len() + copies.len()) as u64;
         // From there all nodes share the copying.
-        if !copies.is_empty() {
-            self.put_in_spool(target, map.epoch(), &copies).await?;
-        }
+        let batch = match copies.is_empty() {
+            true => None,
+            false => Some(self.put_in_spool(target, map.epoch(), &copies).await?.1),
+        };
         let submit = |record| self.submit(target, map.epoch(), record);
         for receipt in Vec::from_iter(events.into_iter().map(submit)) {
             receipt.await;
         }
         let after_id = page.entries.last().map(|(_, it)| it.marker());
         let next = page.next.map(|it| ResyncCursor { after: Some(it), after_id, ..at });
-        Ok(Resynced { records, discarded_batches: 0, next })
+        Ok(Resynced { records, discarded_batches: 0, batch, next })
     }
 }

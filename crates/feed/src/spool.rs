@@ -62,6 +62,20 @@ impl Feed {
         }
     }
 
+    /// The spool's bucket. Objects there whose names have no slash are left alone.
+    pub fn home(&self) -> Option<Arc<Bucket>> {
+        homes(&self.node().peek_map()).next().cloned()
+    }
+
+    /// How many are left in the batch of this name.
+    pub async fn records_in(&self, batch: &str) -> Result<u64, Error> {
+        let home = self.home().ok_or(Error::Unavailable)?;
+        match self.coordinator.get(&home, batch, ByteRange::Nothing.into()).await {
+            Err(Error::NoSuchKey) => Ok(0),
+            found => Ok(u128::from_be_bytes(found?.info.attributes.etag) as u64),
+        }
+    }
+
     pub(crate) async fn put_in_spool(
         &self,
         target: &str,
@@ -69,7 +83,7 @@ impl Feed {
         records: &[Record],
     ) -> Result<Place, Error> {
         self.prepare_spool().await?;
-        let home = homes(&self.node().peek_map()).next().cloned().ok_or(Error::Unavailable)?;
+        let home = self.home().ok_or(Error::Unavailable)?;
         let name = format!("{target}/{:016x}/{:016x}", epoch.0, self.node().env.runtime.random());
         let place = (home, name);
         self.write_batch(&place, records).await?;
