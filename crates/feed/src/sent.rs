@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cairn_map::{Epoch, Map, Rule};
+use cairn_objects::coordinator::quorum_read::Goal;
 use cairn_objects::key::{self, Parsed};
 use cairn_objects::{Error, ListQuery, ObjectInfo};
 use cairn_store::{Key, Version};
+use futures::future::join_all;
 
 use crate::record::Sighting;
 use crate::spool::{homes, parse};
@@ -51,21 +53,14 @@ impl Feed {
     pub async fn send_now(&self, versions: &[(&Key, ObjectInfo)]) -> BTreeSet<Key> {
         let (map, mut unsent) = (self.node().map(), BTreeSet::new());
         let mut by_target = BTreeMap::<&str, Vec<Record>>::new();
-        for &(null, info) in versions.iter().filter(|_| map.obeys(Rule::ExpiryAwaitsTheSecondSite))
-        {
-            let Some(key) = Parsed::of(null) else { continue };
-            let Some(bucket) = map.bucket(key.bucket) else { continue };
-            for rule in bucket.settings.replication.0.iter().filter(|it| it.covers(key.name)) {
-                let sighting = Sighting {
-                    bucket,
-                    name: &String::from_utf8_lossy(key.name),
-                    version_id: info.version_id,
-                    version: info.version,
-                    object: Some(info),
-                    seen_ms: self.node().env.runtime.wall_ms(),
-                };
-                by_target.entry(&rule.target).or_default().extend(sighting.record(rule, false));
-            }
+        let owed = versions.iter().filter(|_| map.obeys(Rule::ExpiryAwaitsTheSecondSite));
+        let reads = owed.map(async |(null, info)| (*null, self.records_of(&map, null, info).await));
+        for (null, records) in join_all(reads).await {
+            let Some(records) = records else {
+                unsent.insert(null.clone());
+                continue;
+            };
+            records.into_iter().for_each(|(to, it)| by_target.entry(to).or_default().push(it));
         }
         for (target, mut records) in by_target {
             let mut count = usize::MAX;
@@ -77,5 +72,39 @@ impl Feed {
             unsent.extend(records.iter().filter_map(null));
         }
         unsent
+    }
+
+    /// What a quorum shows of a version that one disk has, for each target. `None` if that must wait.
+    async fn records_of<'a>(
+        &self,
+        map: &'a Map,
+        null: &Key,
+        judged: &ObjectInfo,
+    ) -> Option<Vec<(&'a str, Record)>> {
+        let (Parsed { bucket, name, .. }, version_id) = (Parsed::of(null)?, judged.version_id);
+        let bucket = map.bucket(bucket)?;
+        let rules = bucket.settings.replication.0.iter().filter(|it| it.covers(name));
+        if rules.clone().all(|it| it.kinds.is_empty()) {
+            return Some(Vec::new());
+        }
+        let register = key::register(null, version_id);
+        let finding = self.coordinator.read_quorum(&register, Goal::Stat).await.ok()?;
+        let found = finding.holding;
+        // It is a failed put. One from before the rules is owed to nobody, and no round may be due for it.
+        let is_owed = map.replication_set_in(bucket.id) <= Epoch(judged.version.born_in());
+        if is_owed && found.map(|it| it.version) < Some(judged.version) {
+            return None;
+        }
+        let Some(stat) = found.filter(|it| it.object.is_some()) else { return Some(Vec::new()) };
+        finding.certain(false).ok().filter(|_| !stat.version.is_disputed())?;
+        let sighting = Sighting {
+            bucket,
+            name: &String::from_utf8_lossy(name),
+            version_id,
+            version: stat.version,
+            object: ObjectInfo::of(&stat),
+            seen_ms: self.node().env.runtime.wall_ms(),
+        };
+        Some(rules.filter_map(|it| Some((&*it.target, sighting.record(it, false)?))).collect())
     }
 }
