@@ -11,7 +11,7 @@ use std::time::Duration;
 use cairn_cluster::feed::{Record, Sent, decode_batch, is_spool};
 use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{ObjectInfo, Operation};
-use cairn_map::{Epoch, FeedRule, Map, WriteKind};
+use cairn_map::{DiskId, Epoch, FeedRule, Map, WriteKind};
 use cairn_store::{Key, Stat, Version};
 
 use super::copies::Copies;
@@ -111,10 +111,22 @@ fn check_truth(world: &World, key: &Key, Arrival { at, record, .. }: &Arrival) {
 /// Whether the run has had a fault that may cost the feed a floor, a write or a batch: a registry that
 /// went back, a doubt, or the loss of or harm to two drives.
 pub fn may_need_a_resync(world: &World) -> bool {
-    let is_declaration = |it: &super::Order| matches!(it.operation, Operation::DeclareLost(_));
+    let orders = world.orders();
+    let declared = Vec::from_iter(orders.iter().flat_map(|it| match &it.operation {
+        Operation::DeclareLost(disks) => &disks[..],
+        _ => &[],
+    }));
+    let drive_of = |&&id: &&DiskId| {
+        let map = world.registry.last_map_where(|it| it.disk(id).is_some())?;
+        Some(world.drive(map.seated(id)))
+    };
+    let declared = Vec::from_iter(declared.iter().filter_map(drive_of));
+    let struck = world.drives().filter(|(machine, drive)| {
+        machine.is_dead() || drive.is_harmed() || declared.contains(drive)
+    });
     world.registry.restorations() > 0
         || world.registry.was_lost(Duration::ZERO, executor::now())
-        || harmed_drives(world) + usize::from(world.orders().iter().any(is_declaration)) > 1
+        || struck.count() > 1
         || world.registry.last_map_where(|it| it.doubted().next().is_some()).is_some()
 }
 
