@@ -133,6 +133,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A deleted value returns with its bucket, though a member has settled its delete](a-deleted-value-returns-with-its-bucket.md) | fixed |
 | [`trust-registry` on a registry that was restored gives old values](a-false-trust-registry.md) | **open** |
 | [A cluster that is restored whole serves old values while a node that joined after the backup is away](a-node-that-joined-after-the-backup.md) | **open** |
+| [A failed put appears if a member regains its vote during the hand-over](a-vote-returns-in-a-hand-over.md) | fixed |
 | [A put after a delete is dated before the deleted object](a-put-after-a-delete-is-dated-before-it.md) | **partly fixed** |
 | [After two puts in one second, If-Modified-Since gives 304 for the new bytes](two-puts-share-a-second.md) | fixed |
 | [A busy key runs ahead of the clocks without limit](a-busy-key-runs-ahead-of-the-clocks.md) | fixed |
@@ -238,6 +239,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [With etcd down, a key whose put was abandoned takes no conditional write](an-abandoned-put-needs-etcd.md) | open |
 | [Conditional writes fail if one node dies during a drain or after a disk is added](a-node-dies-during-a-move.md) | open |
 | [A put that is refused for split clocks stops a delete by id](a-refused-put-stops-a-delete-by-id.md) | open |
+| [Flash is not emptied if its label has rotted too](rotten-labels-stop-the-emptying-of-flash.md) | fixed |
 | [rclone cannot upload a single file while etcd is down](a-repeated-create-bucket-needs-etcd.md) | open |
 | [A backup of a well-filled cluster cannot be restored onto disks of the same size](a-backup-does-not-fit-its-own-disks.md) | open |
 | [With three nodes, a rebuild that cannot end does not stop at 90%](three-nodes-overrun-the-stop.md) | open |

@@ -57,6 +57,37 @@ fn a_former_member_does_not_bring_a_failed_put_whose_retry_has_been_erased() {
     });
 }
 
+/// The hand-over begins while B and the silent D are the voters. Its claim gets through once C votes again.
+#[test]
+fn nor_does_it_if_a_member_regains_its_vote_in_the_middle_of_the_hand_over() {
+    holds_once_enabled(async |stage| {
+        stage.add_newcomer().await?;
+        drop(stage.fail_put([B, C]).await);
+        let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
+        stage.give_up(A).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        let before = put_conditionally(&stage).await;
+        let silent = stage.isolate(D);
+        stage.client(WRITER).put("another", 100).await.expect("two members are well");
+        stage.give_up(D).await?;
+        let no_round = stage.hold_rounds(C);
+        stage.restart(C);
+        stage.until_caught(&no_round, 1).await?;
+        let claim = stage.hold(A, [B], "Lock");
+        drop(away);
+        stage.until_caught(&claim, 1).await?;
+        assert!(!stage.disk(C).unsynced.is_empty());
+        no_round.release();
+        until("C votes", || stage.disk(C).unsynced.is_empty()).await?;
+        sleep(ms(100)).await;
+        claim.release();
+        sleep(ms(2000)).await;
+        drop(silent);
+        stage.until_whole().await?;
+        stage.until_current(before).await
+    });
+}
+
 type Current = Result<Option<Value>, Error>;
 
 pub(super) async fn put_conditionally(stage: &Stage) -> Current {

@@ -55,6 +55,13 @@ impl HandOver<'_> {
         if is_lacked && self.is_vetoed(route, &answered, key, ours).await? {
             return Ok(Offer::Made);
         }
+        // Its claim has declined it, and these cannot show why. One of them has got its vote meanwhile.
+        if is_lacked
+            && needs_claim(route, key)
+            && !route.is_read_quorum(|it| answered.contains(&it))
+        {
+            return Err(Refusal::Unreachable);
+        }
         let is_given_up = is_given_up
             || (is_lacked && self.seems_passed_over(route, &answered, key, ours).await?);
         if !self.is_in(route.partition) && !answers.iter().all(|it| holds(it.1, ours.version)) {
