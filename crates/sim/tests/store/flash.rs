@@ -3,6 +3,7 @@
 use cairn_disk::{Activity, Command, FLASH_OFFSET, Faults, Image, Io};
 use cairn_sim::store::Crash;
 use cairn_store::*;
+use futures::FutureExt;
 
 use crate::fixture::*;
 
@@ -238,6 +239,28 @@ fn three_copies_of_the_label_may_rot_and_a_log_with_a_hole_costs_only_the_flash(
     disk.config.may_lose_flash = true;
     assert!(disk.restart(Crash::Power).unwrap().gone_back);
     disk.expect_many(0..3);
+}
+
+/// No read can then show that the flash still works, and nothing is written that would bring a checkpoint.
+#[test]
+fn a_rotten_object_is_moved_from_flash_though_every_copy_of_the_label_has_rotted() {
+    let disk = Fixture::with_flash(7);
+    disk.put_many(0..3);
+    disk.checkpoint();
+    disk.flip(disk.stat(1).unwrap().unwrap().object.unwrap().position + 100);
+    let mut left = disk.store.use_flash(false);
+    disk.rig.hold_back(|io| io.activity == Activity::Gc);
+    disk.settle();
+    let end = disk.geometry.flash_area_bytes(7);
+    for at in [0, 4096, end - 8192, end - 4096] {
+        disk.flip(FLASH_OFFSET + at + 20);
+    }
+    disk.rig.release();
+    disk.settle();
+    disk.idle_for(2);
+    assert_eq!((&mut left).now_or_never(), Some(Ok(())));
+    assert!(disk.stat(1).unwrap().unwrap().is_damaged());
+    disk.expect_many(2..3);
 }
 
 #[test]

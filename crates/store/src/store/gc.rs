@@ -24,7 +24,7 @@ use crate::extent::Role;
 use crate::log::Record;
 use crate::place::{ExtentId, Place};
 use crate::scheduler::Dependency;
-use crate::tuning::{MOVES_IN_FLIGHT, PIECES_IN_FLIGHT};
+use crate::tuning::{MOVES_IN_FLIGHT, PIECES_IN_FLIGHT, TICKS_TO_CHECKPOINT};
 use crate::{Edge, Event, Key};
 
 /// After so many ticks in a row of waiting for right reads, the store stops.
@@ -207,10 +207,15 @@ impl Store {
             (self.gc.scanner.at, self.gc.awaits_tick) = (Some(start), true);
             self.gc.ticks_in_doubt += 1;
         }
+        let is_on_flash = self.medium.extents.is_flash(start.extent);
         if self.gc.ticks_in_doubt > MOST_TICKS_IN_DOUBT {
-            self.fail(IoError("its reads keep giving wrong bytes".into()));
+            let error = IoError("its reads keep giving wrong bytes".into());
+            self.fail(if is_on_flash { error.of_flash() } else { error });
         } else if blame != Blame::Drive {
             self.report_scanned(Purpose::Gc, std::iter::once(doubtful));
+        } else if is_on_flash && self.gc.ticks_in_doubt % TICKS_TO_CHECKPOINT == 1 {
+            // The control reads are of the label. If that has rotted too, only this renews it.
+            self.checkpoints.request();
         }
     }
 
