@@ -1,11 +1,13 @@
 //! Where the sign of a failed put, a later claim that found it absent, misleads or comes too late.
 
 use cairn_cluster::Operation;
+use cairn_cluster::key::Kind;
 use cairn_disk::Image;
 use cairn_map::registry::State;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
-use cairn_sim::cluster::{Excuse, until};
+use cairn_sim::cluster::{Crash, Excuse, until};
+use cairn_store::{Key, Version};
 
 use super::failed_puts::{back_up_folders, forget_every_map_since, put_conditionally};
 use super::*;
@@ -276,4 +278,82 @@ fn with_no_versions_a_failed_put_is_dropped_if_it_is_handed_over_after_the_claim
 #[should_panic(expected = "all say: a failed put covers a later conditional one")]
 fn known_issue_with_no_versions_a_failed_put_appears_if_it_is_handed_over_before_the_claim() {
     holds_with(with_versions, async |stage| hand_over_from_two_forgotten_disks(stage, false).await);
+}
+
+/// What `node` has flushed of `register`.
+fn flushed(stage: &Stage, node: NodeId, register: &Key) -> Option<Version> {
+    Some(stage.machine(node).drives()[0].contents().autopsy().stat(register)?.version)
+}
+
+/// A new version reaches A and B, and is fenced off while it waits for C. Its second commit misses those
+/// that are `unreached`. Gives its register, once A has it under both births.
+async fn give_a_version_two_births<const N: usize>(
+    stage: &Stage,
+    unreached: [NodeId; N],
+) -> Result<Key, Violation> {
+    let (missed, mark) =
+        (stage.hold(WRITER, [C], "Commit"), stage.hold_change(WRITER, "MarkBehind"));
+    let put = stage.client(WRITER).hanging_up_after(ms(3000)).put(KEY, 200);
+    stage.until_caught(&mark, 1).await?;
+    let store = stage.machine(A).drives()[0].contents().autopsy();
+    let register = store.entries.keys().find(|it| Kind::Version.is_kind_of(it)).cloned();
+    let register = register.expect("A has flushed it");
+    let first = flushed(stage, A, &register);
+    stage.fence().await;
+    let second_missed = stage.hold(WRITER, unreached, "Commit");
+    drop(missed);
+    mark.release();
+    until("it is born anew", || flushed(stage, A, &register) > first).await?;
+    put.await.ok();
+    stage.restart(WRITER);
+    drop(second_missed);
+    until("the writer runs", || stage.machine(WRITER).host().is_some()).await?;
+    Ok(register)
+}
+
+/// The put has taken effect under its first birth. Only A has the second, which a claim then passes over.
+#[test]
+fn a_birth_that_reached_one_disk_may_be_dropped_if_the_members_have_the_put_under_another() {
+    let counters = holds_once_enabled(async |stage| {
+        let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        let register = give_a_version_two_births(&stage, [B, C]).await?;
+        let (id, with) = (key::version_id(&register), stage.snapshot(A));
+        stage.client(WRITER).put("another", 100).await.expect("all are well");
+        stage.let_reports_pass().await;
+        stage.machine(A).crash(Crash::Power);
+        let read = stage.by_id(id).await;
+        assert_eq!(read.map(|it| it.map(|it| it.size_bytes)), Ok(Some(200)));
+        stage.fence().await;
+        stage.bring_back(A, with);
+        let vetting = stage.hold(A, [B, C], "");
+        until_nothing(async || {
+            let erased = stage.client(WRITER).delete_version(KEY, VersionId::Null).await;
+            erased.err().map(|it| it.to_string())
+        })
+        .await?;
+        vetting.release();
+        no_rounds.into_iter().for_each(|it| it.release());
+        stage.until_whole().await?;
+        assert_eq!(stage.by_id(id).await, read);
+        Ok(())
+    });
+    assert!(counters.get("destroyed births that had failed") > 0, "{counters}");
+}
+
+/// The first birth may look failed, and be dropped in its turn. So it is no copy of one that was acknowledged.
+#[test]
+fn but_to_drop_the_last_copy_of_a_birth_that_was_acknowledged_is_caught() {
+    let scene = async |stage: Stage| {
+        let _no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        let register = give_a_version_two_births(&stage, [B]).await?;
+        assert!(flushed(&stage, B, &register) < flushed(&stage, C, &register));
+        stage.roll_back(C, 0, Image::default());
+        erase(&stage, A, &register).await;
+        // Or the check of running replicas would notice first.
+        stage.machine(A).die();
+        Ok(())
+    };
+    let summary = play(with_versions, enabled(scene));
+    let is_it = |(_, Violation(it)): &&(u64, Violation)| it.contains("which the members lack");
+    assert_eq!(summary.violations.iter().filter(is_it).count() as u64, summary.runs, "{summary}");
 }

@@ -42,7 +42,7 @@ impl Destruction<'_> {
 
     /// Whether no two of the drives that flushed it have been members together since the write began.
     /// A joining disk is no part of the previous members' quorum, so nobody has been told of it.
-    fn never_reached_two_members(&self, copies: &Copies) -> bool {
+    pub(super) fn never_reached_two_members(&self, copies: &Copies) -> bool {
         let version = self.entry.version;
         let may_have = |it: &&Timeline| {
             it.until(self.at).iter().any(|state| state.shows(version) || it.may_hide(state.since))

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use cairn_cluster::key::{self, Kind};
 use cairn_map::{Disk, Map};
-use cairn_store::{Key, Version};
+use cairn_store::{Key, Stat, Version};
 
 use super::Destruction;
 use crate::cluster::machinery::{Autopsy, Contents, trace};
+use crate::cluster::oracle::copies::Copies;
 
 /// What is asked of a member's store, about a version of a key.
 type Has<'a> = dyn Fn(&Autopsy, &Key, Version) -> bool + 'a;
@@ -19,28 +20,46 @@ impl Destruction<'_> {
     /// the partition and come by the entry. It cannot know of a fault that struck one after its answer.
     /// A disk that is still a member is one of the two, as it is about to copy what the other has.
     pub(super) fn was_handed_over(&self, maps: &[(Duration, Arc<Map>)]) -> bool {
-        // An operator acts on what the node has said, however long ago.
-        let asked = match self.world.wipes.borrow().contains(&(self.machine.id, self.at)) {
-            true => Duration::ZERO,
-            false => trace::last_pass(self.disk, self.at).unwrap_or(self.at),
-        };
-        let has_exactly = if self.was_intact { Autopsy::holds } else { Autopsy::shows };
-        // A put that was sent again has the same bytes under each of its births.
-        let has = move |store: &Autopsy, key: &Key, version: Version| {
-            let theirs = store.stat(key).filter(|it| it.object.is_some()).map(|it| it.version);
-            let same = theirs.filter(|it| {
-                it.step == 0
-                    && it.is_same_write(version)
-                    && it.is_disputed() == version.is_disputed()
-            });
-            has_exactly(store, key, same.unwrap_or(version))
-        };
+        let has = if self.was_intact { Autopsy::holds } else { Autopsy::shows };
         // Most drops of a deleted value end here. To let `was_deleted` find that takes far longer.
         let has_deleted = |store: &Autopsy, key: &Key, version| {
             key == self.key
                 && store.stat(key).is_some_and(|it| it.object.is_none() && it.version > version)
         };
-        self.two_members(&has, asked, maps) || self.two_members(&has_deleted, Duration::ZERO, maps)
+        self.two_members(&has, self.asked(), maps)
+            || self.two_members(&has_deleted, Duration::ZERO, maps)
+    }
+
+    /// Whether it is a put that was sent again and failed under this birth, while the members have it intact
+    /// under an earlier one. That is no copy of a birth that has taken effect, since it may look failed.
+    pub(super) fn was_needless_birth(&self, maps: &[(Duration, Arc<Map>)]) -> bool {
+        let own = self.entry.version;
+        let is_earlier_birth = |it: &Stat| {
+            it.object.is_some()
+                && it.version.is_same_write(own)
+                && it.version.is_disputed() == own.is_disputed()
+        };
+        let has = |store: &Autopsy, key: &Key, _| {
+            store.stat(key).filter(is_earlier_birth).is_some_and(|it| store.holds(key, it.version))
+        };
+        let has_failed = || {
+            let copies = Copies::of(self.world, self.key).with_twins(self.key);
+            copies.highest_seen_on_two(self.at) < Some(own)
+                || self.never_reached_two_members(&copies)
+        };
+        let is_needless = own.step == 0
+            && own.born_in() > own.epoch
+            && self.two_members(&has, self.asked(), maps)
+            && has_failed();
+        is_needless.then(|| trace::count("destroyed births that had failed")).is_some()
+    }
+
+    /// When the disk began to ask the members. An operator acts on what the node has said, however long ago.
+    fn asked(&self) -> Duration {
+        match self.world.wipes.borrow().contains(&(self.machine.id, self.at)) {
+            true => Duration::ZERO,
+            false => trace::last_pass(self.disk, self.at).unwrap_or(self.at),
+        }
     }
 
     /// Whether each of two members `has` it at some time since `asked`, since this disk left, and since
