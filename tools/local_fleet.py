@@ -45,6 +45,25 @@ def total(page: str, metric: str) -> float:
     return sum(map(float, re.findall(rf"^{metric}(?:{{.*}})? (\S+)$", page, re.MULTILINE)))
 
 
+def tcp_counts() -> Counts:
+    names, counts = (line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    return dict(zip(names, map(float, counts), strict=True))
+
+
+def spawn(log: Path, command: list[str]) -> Process:
+    with log.open("a") as file:
+        # Linux may share processors out by session, and each process stands for a machine.
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=file, stderr=file, start_new_session=True)
+
+
+def etcd_command(host: str, members: list[str], folder: Path, election_ms: int = 1000) -> list[str]:
+    command = ["etcd", f"--name={host}", f"--data-dir={folder / host}"]
+    command += [f"--{name}-client-urls=http://{host}:2379" for name in ("listen", "advertise")]
+    command += [f"--{name}-peer-urls=http://{host}:2380" for name in ("listen", "initial-advertise")]
+    command += [f"--election-timeout={election_ms}", f"--heartbeat-interval={election_ms // 10}"]
+    return [*command, "--initial-cluster=" + ",".join(f"{it}=http://{it}:2380" for it in members)]
+
+
 def address(node: int) -> str:
     return f"127.1.{node // 250}.{node % 250 + 1}"
 
@@ -76,18 +95,11 @@ class Fleet:
         return list(range(number, self.options.nodes, self.options.racks))
 
     def spawn(self, name: str, command: list[str], cores: list[int]) -> Process:
-        with (self.folder / f"{name}.log").open("a") as log:
-            # Linux may share processors out by session, and each process stands for a machine.
-            return subprocess.Popen(["taskset", "-c", ",".join(map(str, cores)), *command], stdout=log, stderr=log, start_new_session=True)
+        return spawn(self.folder / f"{name}.log", ["taskset", "-c", ",".join(map(str, cores)), *command])
 
     def start_members(self, hosts: Iterable[str]) -> None:
-        election_ms = self.options.election_ms
         for host in hosts:
-            command = ["etcd", f"--name={host}", f"--data-dir={self.folder / host}"]
-            command += [f"--{name}-client-urls=http://{host}:2379" for name in ("listen", "advertise")]
-            command += [f"--{name}-peer-urls=http://{host}:2380" for name in ("listen", "initial-advertise")]
-            command += [f"--election-timeout={election_ms}", f"--heartbeat-interval={election_ms // 10}"]
-            command += ["--initial-cluster=" + ",".join(f"{it}=http://{it}:2380" for it in MEMBERS)]
+            command = etcd_command(host, MEMBERS, self.folder, self.options.election_ms)
             self.members[host] = self.spawn(host, command, sorted(os.sched_getaffinity(0)))
 
     def start_nodes(self, nodes: Iterable[int]) -> None:
@@ -191,6 +203,5 @@ class Fleet:
         sums: Counts = defaultdict(float)
         for (name, _), value in self.last_seen.items():
             sums[name] = max(sums[name], value) if name in ("epoch", "etcd_writes", "etcd_resident") else sums[name] + value
-        tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")]
-        sums["packets"] = int(dict(zip(*tcp, strict=True))["OutSegs"])
+        sums["packets"] = tcp_counts()["OutSegs"]
         return sums

@@ -8,6 +8,7 @@ import sys
 import threading
 import time
 from collections import Counter
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from itertools import count
@@ -33,6 +34,23 @@ class Second:
     failures: Counter[str] = field(default_factory=Counter)
     # For each kind, how many took so many microseconds.
     latencies: dict[str, Counter[int]] = field(default_factory=lambda: {kind: Counter() for kind in (*KINDS.values(), "list")})
+
+    def note(self, measured: Any) -> None:
+        """Adds a second of a report of `cairn bench`."""
+        self.requests += measured["operations"]
+        self.failures.update(measured["errors"])
+        for timing, kind in KINDS.items():
+            self.latencies[kind].update(dict(measured["latencies"].get(timing, [])))
+
+    @staticmethod
+    def sum_of(seconds: Iterable["Second"]) -> "Second":
+        both = Second()
+        for second in seconds:
+            both.requests += second.requests
+            both.failures += second.failures
+            for kind, latencies in second.latencies.items():
+                both.latencies[kind] += latencies
+        return both
 
 
 def names_in(folder: int) -> list[str]:
@@ -111,11 +129,7 @@ class Load:
     def note_slice(self, start: int, seconds: list[Any]) -> None:
         with self.lock:
             for at, measured in enumerate(seconds, start):
-                second = self.second(at)
-                second.requests += measured["operations"]
-                second.failures.update(measured["errors"])
-                for timing, kind in KINDS.items():
-                    second.latencies[kind].update(dict(measured["latencies"].get(timing, [])))
+                self.second(at).note(measured)
 
     def run_listings(self) -> None:
         due, rate = float(self.began), self.options.rate * self.options.listing_percent / 100
@@ -138,14 +152,7 @@ class Load:
         return self.seconds.setdefault(int(at), Second())
 
     def between(self, began: float, ended: float) -> Second:
-        """The sum of those seconds."""
-        both = Second()
-        for second in (it for at, it in self.seconds.items() if int(began) <= at < int(ended)):
-            both.requests += second.requests
-            both.failures += second.failures
-            for kind, latencies in second.latencies.items():
-                both.latencies[kind] += latencies
-        return both
+        return Second.sum_of(it for at, it in self.seconds.items() if int(began) <= at < int(ended))
 
 
 def quantile_ms(latencies: Counter[int], share: float) -> float:

@@ -1,0 +1,14 @@
+# Thirty machines, through a rack's loss and a rolling restart
+
+## The question
+
+On one machine, [150 nodes lose a rack with no failed request](150-nodes-with-lanes.md), but at a hundredth of the peak rate, which is all that 32 cores can serve.
+At the peak a node takes about a core, so 30 nodes and their clients do not fit on one machine. Nor does one machine have a network whose packets go unanswered.
+
+**Do 30 servers in ten racks keep the latency limits at 1,707 operations a second each, through a rack's loss, its rebuild and a rolling restart, with a linearizable record?**
+
+The last try, in commit 7bd63bcb, answered nothing: the hosts were overcommitted, the limits were missed before any fault, and the clients' machines were not watched. So this goes in steps, each only if the one before holds:
+
+1. Ten servers, one in each rack, with no fault: at what rate do the limits hold? Each machine, the clients' too, records its stolen time, how late a short sleep ends, and how long a flush takes. The same ten then rehearse the faults.
+2. Thirty servers, for the question itself. A rack is then three machines, and few calls share a packet.
+3. One short run of 256,000 a second on 150.
