@@ -30,7 +30,8 @@ pub struct ImportArgs {
     /// The store to write to
     #[arg(long, value_name = "STORE")]
     to: String,
-    /// The bucket to write to, if it has another name. It must exist
+    /// The bucket to write to, if it has another name. It must exist. If its folders are listed often,
+    /// make it with `cairn admin create-bucket --grouping-depth`
     #[arg(long, value_name = "BUCKET", value_parser = bucket_name)]
     to_bucket: Option<String>,
     /// The file that records what was copied. Keep it until the move is over. The map of ids goes to FILE.jsonl

@@ -104,6 +104,14 @@ impl Plan {
                 let from = at_its_host(&source);
                 let to = retry(patience, || identify(&destination)).await?;
                 let ledger = Ledger::open(state, &format!("from {from} to {to}"))?;
+                if misses_grouping(&source, &destination, &prefix).await == Some(true) {
+                    eprintln!(
+                        "{0} has no grouping depth, so each listing of a folder will ask every disk. If \
+                         folders are listed often, import into a bucket that is made with \
+                         `cairn admin create-bucket NAME --grouping-depth N`. It cannot be added later.",
+                        destination.name
+                    );
+                }
                 (Some(ledger), *is_quick, without.clone())
             }
         };
@@ -213,6 +221,20 @@ impl Pass {
 async fn reach(bucket: &Bucket, prefix: &str) -> Result<()> {
     let list = Request::new(Method::GET, "").query("list-type", "2").query("encoding-type", "url");
     bucket.document(list.query("max-keys", "1").query("prefix", prefix)).await.map(drop)
+}
+
+/// Whether the source has folders, and the destination is an empty bucket of Cairn that does not group
+/// them. That is the last moment to choose.
+async fn misses_grouping(source: &Bucket, destination: &Bucket, prefix: &str) -> Option<bool> {
+    let head = destination.exchange(Request::new(Method::HEAD, "")).await.ok()?;
+    head.headers().get("x-cairn-grouping-depth").filter(|&depth| depth == "0")?;
+    let list =
+        || Request::new(Method::GET, "").query("list-type", "2").query("encoding-type", "url");
+    let copies = destination.document(list().query("max-keys", "1")).await.ok()?;
+    copies.all("Contents").next().is_none().then_some(())?;
+    let originals = source.document(list().query("prefix", prefix)).await.ok()?;
+    let is_in_a_folder = |key: &str| key.contains('/') || key.contains("%2F");
+    Some(originals.all("Contents").any(|it| is_in_a_folder(it.text("Key"))))
 }
 
 /// Tells a bucket from others of its name: by its date if the key may see that, as endpoints change.

@@ -516,6 +516,9 @@ pub struct DiskStatus {
     /// Its part in [`Status::removed_buckets`].
     #[serde(skip)]
     pub(super) kept: Vec<cairn_cluster::KeptBucket>,
+    /// Its part in [`Status::warnings`].
+    #[serde(skip)]
+    pub(super) large_folders: Vec<crate::daemon::LargeFolder>,
     /// Its part in [`Status::old_uploads`].
     #[serde(skip)]
     pub(super) old_uploads: cairn_cluster::OldUploads,

@@ -14,7 +14,7 @@ use super::api::{
 };
 use super::encryption::clients_buckets;
 use super::{disputes, removed_buckets, service};
-use crate::daemon::{AdminCall, Daemon, LocalDisk};
+use crate::daemon::{AdminCall, Daemon, LargeFolder, LocalDisk};
 
 pub(super) const NODES_AT_ONCE: usize = 128;
 
@@ -48,6 +48,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     warnings.extend(super::hosts::warning(&map));
     warnings.extend(service::room_warning(&nodes));
     warnings.extend(super::settings::lost_rules_warning(&map));
+    warnings.extend(large_folder_warnings(&map, &nodes));
     let disputed = disputes::count(&nodes);
     let removed_buckets = removed_buckets::count(&nodes);
     warnings.extend(removed_buckets.iter().map(|it| it.warning()));
@@ -83,6 +84,23 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         unlisted_buckets: buckets_that_are(&[Public::Unlisted]),
         keys: super::access::key_statuses(&map),
     })
+}
+
+/// One for each of the few folders that crowd a disk most.
+fn large_folder_warnings(map: &Map, nodes: &[NodeStatus]) -> Vec<String> {
+    const MOST: usize = 10;
+    let found = nodes.iter().flat_map(|node| &node.disks).flat_map(|disk| &disk.large_folders);
+    let (mut found, mut named) = (Vec::from_iter(found), BTreeSet::new());
+    found.sort_by_key(|it| std::cmp::Reverse(it.percent));
+    found.retain(|it| named.insert((it.bucket, &it.folder)));
+    let warning = |LargeFolder { bucket, folder, percent }: &LargeFolder| {
+        Some(format!(
+            "the folder {folder:?} in {} has outgrown its lanes, and takes {percent}% of a disk; \
+             give its new keys another folder, or copy it to a bucket with a greater grouping depth or none",
+            map.bucket(*bucket)?.name
+        ))
+    };
+    found.into_iter().filter_map(warning).take(MOST).collect()
 }
 
 fn old_uploads(nodes: &[NodeStatus]) -> OldUploads {
@@ -153,6 +171,7 @@ async fn node_status(
         scrubbed_percent: None,
         flash_log: None,
         old_uploads: OldUploads::default(),
+        large_folders: Vec::new(),
         disputes: Vec::new(),
         kept: Vec::new(),
     }));
@@ -183,6 +202,7 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
     let flash_log = seen.as_ref().and_then(|seen| seen.flash_log.clone());
     let old_uploads = seen.as_ref().map(|seen| seen.old_uploads).unwrap_or_default();
     let disputes = seen.iter().flat_map(|seen| seen.disputes.clone()).collect();
+    let large_folders = seen.iter().flat_map(|seen| seen.large_folders.clone()).collect();
     let kept = seen.iter().flat_map(|seen| seen.kept.clone()).collect();
     let (fill_bytes, mut problem) =
         seen.map(|seen| (seen.fill_bytes, seen.problem)).unwrap_or_default();
@@ -212,6 +232,7 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
         scrubbed_percent,
         flash_log,
         old_uploads,
+        large_folders,
         disputes,
         kept,
     }

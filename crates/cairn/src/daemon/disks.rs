@@ -65,6 +65,9 @@ pub struct LocalDisk {
     pub kept: Vec<cairn_cluster::KeptBucket>,
     #[serde(default)]
     pub old_uploads: cairn_cluster::OldUploads,
+    /// The folders that crowd it.
+    #[serde(default)]
+    pub large_folders: Vec<super::LargeFolder>,
     /// What to do about it, if it may be readable and yet hands nothing over.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub withheld: Option<String>,
@@ -274,6 +277,11 @@ impl Daemon {
                 withheld: self.devices.denied.lock().contains(&path).then(|| IS_DENIED.into()),
                 path,
                 disputes: disputes.into_iter().flatten().collect(),
+                large_folders: match *state {
+                    DiskState::Serving(id) => self.large_folders.lock().get(&id).cloned(),
+                    _ => None,
+                }
+                .unwrap_or_default(),
                 kept: match *state {
                     DiskState::Serving(id) => host.kept_on(id),
                     _ => Vec::new(),

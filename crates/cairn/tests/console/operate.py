@@ -66,8 +66,10 @@ def make_a_bucket_and_a_key(page):
     choose(page, "Create")
     expect(page.locator("dialog [role=alert]")).to_contain_text("lower-case")
     page.fill("dialog input", "letters")
+    page.select_option("dialog select", label="Like users/ann/")
     choose(page, "Create")
     expect(page.locator("#crumbs")).to_contain_text("letters")
+    assert status(page)["grouping_depths"] == {"letters": 2}
     page.click("nav >> text=Buckets")
     expect(page.locator("#entries")).to_contain_text("letters")
 

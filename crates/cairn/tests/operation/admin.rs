@@ -157,6 +157,25 @@ fn an_operator_creates_a_grouped_bucket_and_sees_its_depth() {
 }
 
 #[test]
+fn status_names_the_folder_that_outgrows_its_lanes_and_no_other() {
+    let cluster = Cluster::dev(&["--nodes", "4", "--disks", "2"]);
+    cluster.admin(&["create-bucket", "photos", "--grouping-depth", "1"]).unwrap();
+    assert!(cluster.admin(&["create-bucket", "plain"]).unwrap().contains("--grouping-depth"));
+    let lanes = cluster.admin(&["locate", "photos", "ann/film", "--json"]).unwrap();
+    let lanes = serde_json::from_str::<serde_json::Value>(&lanes).unwrap()["lanes"].clone();
+    assert_eq!(lanes.as_array().unwrap().len(), 16);
+    for (bucket, key, mib) in
+        [("plain", "cy/film", 40), ("photos", "bob/film", 4), ("photos", "ann/film", 60)]
+    {
+        cluster.s3(1, bucket).put(key, &vec![7; mib << 20]).unwrap();
+    }
+    cluster.wait_for_status("only the large folder is named", |status| {
+        let named = Vec::from_iter(status.warnings.iter().filter(|it| it.contains("its lanes")));
+        matches!(named[..], [only] if only.contains(r#""ann/" in photos"#))
+    });
+}
+
+#[test]
 fn a_command_with_a_misnamed_field_is_refused_and_does_nothing() {
     let cluster = Cluster::dev(&["--disks", "1"]);
     let request =

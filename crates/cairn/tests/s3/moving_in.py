@@ -219,6 +219,11 @@ class Live(TransferTest):
 
 
 class Copying(TransferTest):
+    def test_a_grouping_depth_is_suggested_only_while_it_can_be_chosen(self):
+        self.put("ann/cat.jpg", b"cat")
+        self.assertIn("--grouping-depth", self.copy())
+        self.assertNotIn("--grouping-depth", self.copy())
+
     def test_odd_objects_arrive_with_their_headers_tags_and_etags(self):
         for key in ODD_KEYS:
             self.put(key, key.encode())

@@ -114,7 +114,15 @@ impl Operations {
     ) -> Answer<HeadBucketOutput> {
         self.confirm_bucket(&request.input.bucket).await?;
         let bucket_region = Some(self.region(&request.extensions).into());
-        Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
+        let mut response =
+            S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() });
+        if let Some(bucket) = self.coordinator.node().peek_map().bucket_named(&request.input.bucket)
+        {
+            response
+                .headers
+                .insert("x-cairn-grouping-depth", u16::from(bucket.grouping_depth).into());
+        }
+        Ok(response)
     }
 
     pub(super) async fn get_bucket_location(

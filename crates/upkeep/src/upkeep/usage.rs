@@ -4,7 +4,7 @@
 //! others believe. A member answers only while it has every acknowledged write, so a partition is
 //! either counted in full or reported as uncounted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -36,6 +36,16 @@ impl Host {
     pub fn disputes_on(self: &Arc<Self>, disk: DiskId) -> Option<BTreeMap<PartitionId, u64>> {
         let count = self.node.peek_map().partition_count();
         Some(self.table_if_ready(disk, count)?.disputes())
+    }
+
+    /// The buckets of which `disk` has over so many `bytes` in one partition, as far as it has counted.
+    pub fn buckets_with_a_partition_over(
+        self: &Arc<Self>,
+        disk: DiskId,
+        bytes: u64,
+    ) -> BTreeSet<BucketId> {
+        let count = self.node.peek_map().partition_count();
+        self.table_if_ready(disk, count).map(|it| it.buckets_over(bytes)).unwrap_or_default()
     }
 
     /// The pause between two checks of the quotas. By default it is 2 s, and 8 s with 1,000 nodes.

@@ -8,6 +8,9 @@ import { upload } from "/uploads.js";
 const PICTURE = /\.(png|jpe?g|gif|webp|avif|bmp)$/i;
 const PREVIEW_BYTES = 16 << 20;
 const USAGE_MS = 10000;
+/** By grouping depth. */
+const DEPTHS = ["None", "Like ann/", "Like users/ann/", "Like users/ann/2024/"];
+const GROUPING = "Listing such a folder asks 48 disks at most, and any other listing asks them all. This cannot be changed.";
 const UNDELETING =
   "Deleted objects may have old versions: `aws s3api list-object-versions` shows them, and " +
   "`aws s3api delete-object --version-id` of a delete marker brings its object back.";
@@ -157,8 +160,10 @@ find("#search").addEventListener("submit", (event) => {
 
 find("#new-bucket").addEventListener("click", async () => {
   const name = element("input", { required: true });
-  const act = () => command("create-bucket", { name: name.value });
-  if (await ask([field("Name", name)], ["Create"], act)) location.hash = address({ bucket: name.value });
+  const depth = element("select", {}, ...DEPTHS.map((text, value) => element("option", { value }, text)));
+  const act = () => command("create-bucket", { name: name.value, grouping_depth: Number(depth.value) });
+  const fields = [field("Name", name), field("Folders that are listed often", depth), element("p", {}, GROUPING)];
+  if (await ask(fields, ["Create"], act)) location.hash = address({ bucket: name.value });
 });
 
 find("#upload button").addEventListener("click", () => find("#upload input").click());

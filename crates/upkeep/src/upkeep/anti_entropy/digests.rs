@@ -361,6 +361,13 @@ impl Table {
         }
     }
 
+    /// The buckets that have over so many `bytes` in some partition.
+    pub fn buckets_over(&self, bytes: u64) -> BTreeSet<BucketId> {
+        let tally = self.tally.lock();
+        let usage = tally.partitions.values().flat_map(|it| &it.usage);
+        usage.filter(|(_, it)| it.bytes > bytes).map(|(&id, _)| id).collect()
+    }
+
     /// How many disputed objects it has in each partition that has any.
     pub fn disputes(&self) -> BTreeMap<PartitionId, u64> {
         let tally = self.tally.lock();
