@@ -2,6 +2,7 @@
 
 import argparse
 import http.client
+import json
 import os
 import re
 import signal
@@ -11,6 +12,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 Process = subprocess.Popen[bytes]
@@ -135,6 +137,15 @@ class Fleet:
                 return process.wait(0.5) == 0
             except subprocess.TimeoutExpired:
                 self.check()
+
+    def post(self, command: str, **fields: str) -> None:
+        """Gives a command without starting a process for it, and ends the run if it fails."""
+        token = json.loads((self.cluster / "cluster.json").read_text())["admin_token"]
+        headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        with closing(http.client.HTTPConnection(address(0), ADMIN_PORT, timeout=self.options.patience)) as connection:
+            connection.request("POST", "/v1/commands", json.dumps({"command": command, **fields}), headers)
+            if (response := connection.getresponse()).status != 200:
+                sys.exit(f"`{command}` failed: {response.read().decode()}")
 
     def insist(self, *command: str) -> None:
         self.wait_until(f"`{' '.join(command)}` succeeds", lambda: self.admin(*command))

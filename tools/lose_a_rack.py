@@ -10,6 +10,7 @@ It needs root, `unshare`, `ip`, `taskset`, `etcd` and boto3. See docs/bench.md.
 import argparse
 import os
 import resource
+import secrets
 import shutil
 import signal
 import subprocess
@@ -18,6 +19,7 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -43,6 +45,7 @@ def arguments() -> argparse.Namespace:
     add("--objects", type=int, default=10000, help="how many are stored")
     add("--idle", type=int, default=10, help="seconds with no load, once the nodes have had as long to calm down")
     add("--before", type=int, default=10, help="seconds of load before the rack goes")
+    add("--buckets", type=int, default=0, help="make so many buckets first, and revoke a key a second for as long again")
     add("--after", type=int, default=20, help="seconds from then until it is given up; with 0 it stays")
     add("--restart-racks", type=int, default=0, help="last, restart so many racks in turn, by the runbook")
     add("--kill", action="store_true", help="close the rack's connections, where it would only go silent")
@@ -125,6 +128,20 @@ def lose_a_rack(fleet: Fleet, ledger: Ledger) -> None:
         fleet.insist("wait", f"--timeout={options.patience}s")
 
 
+def make_tenants(fleet: Fleet) -> None:
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(lambda it: fleet.post("create-bucket", name=f"tenant-{it}"), range(fleet.options.buckets)))
+    for number in range(fleet.options.before):
+        fleet.post("import-key", name=f"tenant-{number}", id=f"TENANTKEY{number:011}", secret=secrets.token_hex(20))
+
+
+def revoke_keys(fleet: Fleet) -> None:
+    began = time.time()
+    for number in range(fleet.options.before):
+        fleet.post("revoke-key", id=f"TENANTKEY{number:011}")
+        fleet.wait(began + number + 1 - time.time())
+
+
 def restart_rack(fleet: Fleet, number: int) -> None:
     zone, rack = f"--zone=rack{number}", fleet.rack(number)
     fleet.insist("maintenance", zone, "--for=1h")
@@ -160,6 +177,9 @@ def run(options: argparse.Namespace) -> bool:
         fleet.start_nodes(everybody)
         fleet.wait_until_whole()
         fleet.wait_until_ready(everybody)
+    if options.buckets:
+        with ledger.event(f"{options.buckets} buckets are made"):
+            make_tenants(fleet)
     fleet.wait(options.idle)
     ledger.restart()
     with ledger.event("idle"):
@@ -173,6 +193,9 @@ def run(options: argparse.Namespace) -> bool:
     ledger.events.clear()
     with ledger.event("steady load"):
         fleet.wait(options.before)
+    if options.buckets:
+        with ledger.event("a revocation a second"):
+            revoke_keys(fleet)
     if options.after:
         lose_a_rack(fleet, ledger)
     if options.restart_racks:
