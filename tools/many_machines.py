@@ -60,7 +60,8 @@ def arguments() -> argparse.Namespace:
     add("--seconds", type=int, default=20, help="how long it lasts (%(default)s)")
     add("--lost-rack", type=int, help="the rack that you will cut off. The others get its share of the requests")
     add("--give-up-at", type=int, metavar="SECOND", help="when that rack is given up")
-    add("--restart", action="store_true", help="restart the racks in turn, as the runbook says, behind HAProxy on each client")
+    add("--balance", action="store_true", help="send requests through HAProxy on each client, and not to each node in turn")
+    add("--restart", action="store_true", help="restart the racks in turn, as the runbook says. It implies --balance")
     options = parser.parse_args()
     if options.step == "measure" and not options.at:
         parser.error("`measure` needs --at")
@@ -161,7 +162,7 @@ class Machine:
         options = self.options
         report, history, verified = (self.folder / f"{self.name}.{it}" for it in ("report", "bench", "verify"))
         with contextlib.ExitStack() as stack:
-            common = [*(self.start_balancer(stack) if options.restart else self.target()), f"--duration={options.seconds}s"]
+            common = [*(self.start_balancer(stack) if options.balance or options.restart else self.target()), f"--duration={options.seconds}s"]
             command = ["cairn", "bench", *common, "--size=4KiB", "--keep", "--connections=8192", f"--start-at={options.at}"]
             command += [f"--objects={self.my_share(options.objects)}", f"--rate={self.my_share(options.rate)}"]
             bench = subprocess.Popen([*command, f"--json={report}", f"--history={history}"])
