@@ -12,3 +12,5 @@ The last try, in commit 7bd63bcb, answered nothing: the hosts were overcommitted
 1. Ten servers, one in each rack, with no fault: at what rate do the limits hold? Each machine, the clients' too, records its stolen time, how late a short sleep ends, and how long a flush takes. The same ten then rehearse the faults.
 2. Thirty servers, for the question itself. A rack is then three machines, and few calls share a packet.
 3. One short run of 256,000 a second on 150.
+
+Ten servers of four cores held the limits at that rate only while no host withheld more than about one of those cores. A server needs 2.4, the tunnels included. So the thirty get eight cores each, and ten of them are tried first.
