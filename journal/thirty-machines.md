@@ -14,3 +14,5 @@ The last try, in commit 7bd63bcb, answered nothing: the hosts were overcommitted
 3. One short run of 256,000 a second on 150.
 
 Ten servers of four cores held the limits at that rate only while no host withheld more than about one of those cores. A server needs 2.4, the tunnels included. So the thirty get eight cores each, and ten of them are tried first.
+
+That guess was wrong: one server of eight cores got 1.3 of them, for minutes on end. So the thirty have four cores again, and are the quietest of a third more machines, by the time that is stolen from a program that is not Cairn. The others are given back at once.
