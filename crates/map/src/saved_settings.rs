@@ -241,6 +241,7 @@ impl Map {
                 Topic::Host(name) => format!("the host {name}"),
                 Topic::HostsAreListed => "the refusal of unknown hosts".into(),
                 Topic::KeyPolicy(id) => format!("the policy of {id}"),
+                Topic::KeyLimit(id) => format!("the limit of {id}"),
                 Topic::BucketPolicy(_) => format!("the policy of {bucket}"),
                 Topic::PublicAccessBlock(_) => format!("the public access block of {bucket}"),
                 Topic::Ownership(_) => format!("the ownership controls of {bucket}"),

@@ -37,7 +37,7 @@ impl Map {
     pub(crate) fn set_terms(&mut self, topic: &Topic, text: &Arc<str>) -> Result<(), Refusal> {
         if topic.bucket().is_some_and(|id| self.bucket(id).is_none()) {
             return Err(Refusal::NoSuchBucket);
-        } else if matches!(topic, Topic::KeyPolicy(id) if self.access_key(id).is_none()) {
+        } else if topic.key().is_some_and(|id| self.access_key(id).is_none()) {
             return Err(Refusal::NoSuchAccessKey);
         } else if let (Topic::Target(name), "") = (topic, &**text)
             && let Some(bucket) = self.buckets_feeding(name).next()
@@ -72,11 +72,9 @@ impl Map {
     /// A bucket's terms are no news until the map has it. Those of a key are, as that may come back
     /// from a backup, and must not do so without them.
     pub(crate) fn lacks_terms(&self, topic: &Topic, count: u64) -> bool {
-        let has_a_holder = match topic {
-            Topic::KeyPolicy(id) => {
-                self.access_key(id).is_some() || !self.revocations.contains_key(id)
-            }
-            _ => topic.bucket().is_none_or(|id| self.bucket(id).is_some()),
+        let has_a_holder = match topic.key() {
+            Some(id) => self.access_key(id).is_some() || !self.revocations.contains_key(id),
+            None => topic.bucket().is_none_or(|id| self.bucket(id).is_some()),
         };
         has_a_holder && self.additions.terms.get(topic).is_none_or(|it| it.count < count)
     }
@@ -120,7 +118,7 @@ impl Map {
             return Err(NotRestored::Changed);
         } else if topic.bucket().is_some_and(|id| self.bucket(id).is_none_or(|it| it.in_doubt)) {
             return Err(NotRestored::NoBucket);
-        } else if matches!(topic, Topic::KeyPolicy(id) if self.access_key(id).is_none()) {
+        } else if topic.key().is_some_and(|id| self.access_key(id).is_none()) {
             return Err(NotRestored::NoKey);
         }
         let Terms { text, only_forbids } = saved.terms.clone();
@@ -172,7 +170,11 @@ mod tests {
     }
 
     fn topics() -> Vec<Topic> {
-        let others = [Topic::Host("a.test".into()), Topic::KeyPolicy("app".into())];
+        let others = [
+            Topic::Host("a.test".into()),
+            Topic::KeyPolicy("app".into()),
+            Topic::KeyLimit("app".into()),
+        ];
         Topic::of_bucket(founded().last_bucket).into_iter().chain(others).collect()
     }
 
@@ -244,7 +246,10 @@ mod tests {
         let bucket = map.last_bucket;
         for topic in topics() {
             let set = Change::SetTerms { topic: topic.clone(), text: "a".into() };
-            assert_eq!(map.is_fenced_by(&set), !matches!(topic, Topic::Host(_)));
+            assert_eq!(
+                map.is_fenced_by(&set),
+                !matches!(topic, Topic::Host(_) | Topic::KeyLimit(_))
+            );
             map = after(&map, vec![set.clone()]);
             assert!(!map.is_fenced_by(&set));
         }

@@ -23,6 +23,8 @@ pub enum Topic {
     Ownership(BucketId),
     /// The address of the [target](crate::Target) with this name.
     Target(String),
+    /// How much the access key with this id may ask of a node.
+    KeyLimit(String),
 }
 
 impl Topic {
@@ -35,13 +37,19 @@ impl Topic {
     pub fn bucket(&self) -> Option<BucketId> {
         match *self {
             Self::BucketPolicy(id) | Self::PublicAccessBlock(id) | Self::Ownership(id) => Some(id),
-            Self::Host(_) | Self::HostsAreListed | Self::KeyPolicy(_) | Self::Target(_) => None,
+            Self::Host(_) | Self::HostsAreListed | Self::Target(_) => None,
+            Self::KeyPolicy(_) | Self::KeyLimit(_) => None,
         }
+    }
+
+    /// The id of the access key that it is about, if any.
+    pub fn key(&self) -> Option<&str> {
+        if let Self::KeyPolicy(id) | Self::KeyLimit(id) = self { Some(id) } else { None }
     }
 
     /// Whether a change of it may take a right away, and so fences.
     pub fn bears_on_rights(&self) -> bool {
-        !matches!(self, Self::Host(_) | Self::HostsAreListed | Self::Target(_))
+        !matches!(self, Self::Host(_) | Self::HostsAreListed | Self::Target(_) | Self::KeyLimit(_))
     }
 
     pub(crate) fn is_a_policy(&self) -> bool {

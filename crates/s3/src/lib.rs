@@ -44,6 +44,7 @@ mod shedding;
 mod signing;
 mod tags;
 mod text;
+mod visit;
 mod xml_answer;
 
 pub use access_log::AccessLog;
@@ -58,4 +59,5 @@ pub use metadata::plain_metadata;
 pub use operations::{TARGET_ARN, is_hidden_bucket, is_valid_bucket_name};
 pub use operations::{decode_tags, is_kept_private};
 pub use server::Server;
+pub use shedding::key_limit;
 pub use text::{ACCOUNT, encode_path, etag};

@@ -22,6 +22,8 @@ pub struct Metrics {
     pub failed_authentications: Counter,
     pub refused_changes: Counter,
     pub shed_requests: Counter,
+    pub limited_requests: Counter,
+    pub yielded_requests: Counter,
     pub dropped_log_lines: Counter,
     pub received_bytes: Counter,
     pub sent_bytes: Counter,
@@ -52,6 +54,8 @@ impl Metrics {
             failed_authentications: Counter::default(),
             refused_changes: Counter::default(),
             shed_requests: Counter::default(),
+            limited_requests: Counter::default(),
+            yielded_requests: Counter::default(),
             dropped_log_lines: Counter::default(),
             received_bytes: Counter::default(),
             sent_bytes: Counter::default(),
@@ -66,6 +70,10 @@ impl Metrics {
         registry.register("refused_changes", help, metrics.refused_changes.clone());
         let help = "Requests that admission control refused. They are not among the others";
         registry.register("shed_requests", help, metrics.shed_requests.clone());
+        let help = "Requests that were delayed or refused, as their key was over its limit";
+        registry.register("limited_requests", help, metrics.limited_requests.clone());
+        let help = "Requests that were delayed or refused, as their key was flooding the node";
+        registry.register("yielded_requests", help, metrics.yielded_requests.clone());
         let help = "Requests that the access log lacks, as its disk was full or too slow";
         registry.register("dropped_log_lines", help, metrics.dropped_log_lines.clone());
         let (received, sent) = (metrics.received_bytes.clone(), metrics.sent_bytes.clone());

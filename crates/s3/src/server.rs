@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use cairn_cluster::Coordinator;
+use cairn_traffic::Traffic;
 use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::header::{CONNECTION, HeaderValue};
@@ -23,9 +24,10 @@ pub struct Server {
     config: Config,
     metrics: Arc<Metrics>,
     clients: Arc<Clients>,
-    access_log: Option<AccessLog>,
+    access_log: Option<Arc<AccessLog>>,
     stop_notice: Duration,
     hosts: Arc<Hosts>,
+    traffic: Arc<Traffic>,
 }
 
 impl Server {
@@ -35,7 +37,7 @@ impl Server {
         keys: Arc<Keys>,
         config: &Config,
         limits: Limits,
-        access_log: Option<AccessLog>,
+        access_log: Option<Arc<AccessLog>>,
         registry: &mut Registry,
     ) -> Self {
         Self {
@@ -47,6 +49,7 @@ impl Server {
             access_log,
             stop_notice: Duration::ZERO,
             hosts: Arc::default(),
+            traffic: Arc::default(),
         }
     }
 
@@ -60,11 +63,25 @@ impl Server {
         Self { hosts, ..self }
     }
 
+    /// Has it keep its accounts in `traffic`, and tell those who watch there.
+    pub fn with_traffic(self, traffic: Arc<Traffic>) -> Self {
+        Self { traffic, ..self }
+    }
+
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
     /// grace. Stop the node only after this returns.
     pub async fn serve(self, listener: Listener, stop: impl Future<Output = ()>) {
-        let Self { coordinator, keys, config, metrics, clients, access_log, stop_notice, hosts } =
-            self;
+        let Self {
+            coordinator,
+            keys,
+            config,
+            metrics,
+            clients,
+            access_log,
+            stop_notice,
+            hosts,
+            traffic,
+        } = self;
         let frontend = Frontend::new(
             coordinator,
             keys,
@@ -72,7 +89,7 @@ impl Server {
             listener.tls.is_some(),
             hosts,
             metrics,
-            access_log,
+            (access_log, traffic),
         );
         let handler = Arc::new(Stoppable { frontend, is_stopping: AtomicBool::new(false) });
         let stop = async {

@@ -1,21 +1,51 @@
-//! The answer to a request that is shed. At three times capacity there are two for each request
-//! that is served, so it comes before the signature is checked, and keeps the connection if it can.
+//! Requests that are shed, or held back for their key's sake.
 
 use std::time::Duration;
 
+use cairn_map::{Map, Topic};
+use cairn_traffic::{Hindrance, LONGEST_WAIT, Limit, Turn};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONNECTION, CONTENT_TYPE, EXPECT, HeaderValue};
 use hyper::{Request, StatusCode};
-use s3s::HttpResponse;
+use s3s::{HttpResponse, S3Result, s3_error};
 
-use crate::text;
+use crate::metrics::Metrics;
+use crate::{Connection, text};
 
 /// Up to this size, reading a body to discard it costs less than the client's next connection.
 const DISCARDED_BYTES: u64 = 1 << 20;
 const DISCARD_TIME: Duration = Duration::from_secs(1);
 
-/// `503 SlowDown`. The request has had no effect.
+/// What an operator allows the key with this id.
+pub fn key_limit(map: &Map, id: &str) -> Limit {
+    map.terms(&Topic::KeyLimit(id.into())).map(|it| Limit::from_text(&it.text)).unwrap_or_default()
+}
+
+/// A refusal waits too, as a client that asks again at once would otherwise keep the node busy.
+pub async fn await_turn(turn: Turn, connection: &Connection, metrics: &Metrics) -> S3Result<()> {
+    let (wait, hindrance) = match turn {
+        Turn::Now => return Ok(()),
+        Turn::After(wait, hindrance) => (wait, hindrance),
+        Turn::Refused(hindrance) => (LONGEST_WAIT, hindrance),
+    };
+    let (counter, why) = match hindrance {
+        Hindrance::Limit => (&metrics.limited_requests, "this key is over its limit; slow down"),
+        Hindrance::Share => (
+            &metrics.yielded_requests,
+            "the cluster is overloaded, and this key is among its busiest; slow down",
+        ),
+    };
+    counter.inc();
+    Box::pin(connection.hold_back(tokio::time::sleep(wait))).await;
+    match matches!(turn, Turn::Refused(_)) || connection.is_evicted() {
+        true => Err(s3_error!(SlowDown, "{why}")),
+        false => Ok(()),
+    }
+}
+
+/// `503 SlowDown`. The request has had no effect. At three times capacity there are two for each request
+/// that is served, so it comes before the signature is checked, and keeps the connection if it can.
 pub async fn shed(request: Request<Incoming>, request_id: &str) -> HttpResponse {
     let xml = [
         text::XML_DECLARATION,

@@ -114,6 +114,7 @@ pub fn key_statuses(map: &Map) -> Vec<KeyStatus> {
         rights: key.all_buckets.map(|right| (ALL_BUCKETS.into(), right)).into_iter().collect(),
         prefixes: BTreeMap::new(),
         policy: cairn_s3::key_policy(map, &key.id),
+        limit: cairn_s3::key_limit(map, &key.id),
         expires: key.expires_s.map(|it| date(it).to_string()),
     };
     let mut keys: BTreeMap<_, _> = map.access_keys().map(|key| (&key.id, status(key))).collect();

@@ -291,6 +291,17 @@ pub enum Command {
         /// The key's id
         id: String,
     },
+    /// Limits what a key may ask of each node in a second. With no option, lifts its limit
+    SetLimit {
+        /// The key's id
+        id: String,
+        /// Requests of any kind
+        #[arg(long, value_name = "COUNT")]
+        requests: Option<std::num::NonZeroU64>,
+        /// Bytes in both directions, such as 20MiB
+        #[arg(long, value_name = "SIZE")]
+        bytes: Option<String>,
+    },
     /// Says whether a key may create buckets
     MayCreateBuckets {
         /// The key's id
@@ -456,6 +467,9 @@ pub struct KeyStatus {
     /// What is in force of its policy, as JSON.
     #[serde(default)]
     pub policy: Option<String>,
+    /// What it may ask of each node in a second.
+    #[serde(default)]
+    pub limit: cairn_traffic::Limit,
     /// When it stops working, as in RFC 3339, if ever.
     #[serde(default)]
     pub expires: Option<String>,

@@ -22,6 +22,7 @@ pub mod targets;
 mod tickets;
 pub mod time;
 mod token;
+pub mod traffic;
 mod usage;
 
 use std::sync::Arc;
@@ -84,6 +85,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .merge(put_back::routes())
         .merge(settings::routes())
         .merge(time::routes())
+        .merge(traffic::routes())
         .merge(disputes::routes())
         .merge(encryption::routes())
         .merge(targets::routes())

@@ -25,12 +25,13 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     let asked: Vec<_> =
         map.nodes().map(|node| node_status(daemon, &map, node, releases.get(&node.id))).collect();
     let asked = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect();
-    let (mut nodes, keyless, targets): (Vec<_>, _, _) = futures::join!(
+    let (mut nodes, flood, keyless, targets): (Vec<_>, _, _, _) = futures::join!(
         asked,
+        super::traffic::flood_warning(daemon, &map),
         daemon.master_key_warning(&map),
         super::targets::statuses(daemon, &map)
     );
-    warnings.extend(keyless);
+    warnings.extend(keyless.into_iter().chain(flood));
     warnings.extend(targets.iter().filter_map(|it| it.warning()));
     nodes.sort_by_key(|node| shortest_first(&node.name));
     let leaving = nodes.iter().flat_map(|node| &node.disks).filter(|disk| {

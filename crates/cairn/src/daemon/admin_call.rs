@@ -72,6 +72,10 @@ pub enum AdminCall {
     GiveUpFlash,
     /// Answered with how each target fares at the node. It needs the fourth feature level.
     Targets,
+    /// Answered with the requests since this watcher last asked. The node must know the fourth level.
+    Watch(u64, cairn_traffic::Filter),
+    /// Answered with the ids of the keys that are flooding the node. It must know the fourth level.
+    FloodingKeys,
 }
 
 /// An admin call, and the name of the node that it is for. Another may have its address by now.
@@ -95,6 +99,7 @@ impl AdminCall {
             Self::Disks | Self::Jobs | Self::Vitals | Self::Picture(_) | Self::Stat(..) => 3,
             Self::AdminUrl | Self::CurrentVersion(..) => 3,
             Self::IsFinishing => 1,
+            Self::Watch(..) | Self::FloodingKeys => 3,
             Self::GiveUpFlash => 90,
             Self::SeenHosts | Self::Targets => 3,
             Self::Identify | Self::IsStopping | Self::MemorySnapshots => 3,
@@ -162,6 +167,16 @@ impl Daemon {
             }
             AdminCall::MasterKeys { anew: false } => {
                 return Ok(to_value(self.master_keys_last_read())?);
+            }
+            AdminCall::Watch(watcher, filter) => {
+                return Ok(to_value(self.traffic.watch.turn_page(
+                    watcher,
+                    filter,
+                    cairn_traffic::now(),
+                ))?);
+            }
+            AdminCall::FloodingKeys => {
+                return Ok(self.traffic.held_back(cairn_traffic::now()).into());
             }
             AdminCall::Identify => return Ok(to_value(self.instance)?),
             AdminCall::MemorySnapshots => return Ok(self.config.cluster.memory_snapshots.into()),

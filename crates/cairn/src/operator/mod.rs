@@ -9,6 +9,7 @@ mod settings;
 pub(crate) mod tables;
 mod targets;
 mod time;
+mod traffic;
 mod verify;
 mod wait;
 
@@ -113,6 +114,8 @@ enum Action {
     #[command(flatten)]
     Targets(targets::Action),
     #[command(flatten)]
+    Traffic(traffic::Action),
+    #[command(flatten)]
     Command(Command),
 }
 
@@ -131,6 +134,7 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
         Action::SettleDisputes(order) => order.run(&args, &client, &status),
         Action::Encryption(action) => action.run(&args, &client),
         Action::Targets(action) => action.run(&args, &client, &status),
+        Action::Traffic(action) => action.run(&args, &client, &status),
         Action::Status => args.show(&status, tables::status(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),
@@ -371,6 +375,7 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::ImportKey { .. }
         | Command::SetPolicy { .. }
         | Command::RemovePolicy { .. }
+        | Command::SetLimit { .. }
         | Command::SetPublic { .. }
         | Command::SetQuota { .. }
         | Command::Withdraw { .. }

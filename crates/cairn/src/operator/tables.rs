@@ -245,6 +245,7 @@ pub fn keys(keys: &[KeyStatus]) -> String {
         let all: Vec<_> = rights
             .chain(key.creates_buckets.then(|| "create buckets".into()))
             .chain(key.policy.iter().map(|_| "a policy (see --json)".into()))
+            .chain(crate::admin::traffic::describe(key.limit))
             .collect();
         vec![
             key.id.clone(),

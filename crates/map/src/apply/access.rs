@@ -116,7 +116,9 @@ impl Map {
     pub(super) fn remove_access_key(&mut self, id: &str) -> Applied {
         self.access_keys.remove(id).ok_or(Refusal::NoSuchAccessKey)?;
         self.creations.remove(id);
-        self.forget_terms([crate::Topic::KeyPolicy(id.into())]);
+        self.forget_terms(
+            [crate::Topic::KeyPolicy, crate::Topic::KeyLimit].map(|topic| topic(id.into())),
+        );
         *self.revocations.entry(id.into()).or_default() += 1;
         self.fence_rights();
         let granted = self

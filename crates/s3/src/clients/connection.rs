@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use cairn_cluster::Share;
 use cairn_map::AccessKey;
+use cairn_traffic::{Account, Limit, Traffic, Turn};
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 
@@ -41,6 +42,10 @@ pub struct Connection {
     /// Its whole address and its version of TLS, once it is open.
     pub(super) opened: OnceLock<(IpAddr, Option<f64>)>,
     key: Mutex<Option<Arc<AccessKey>>>,
+    /// That of `key`, which pays for all that moves.
+    account: Mutex<Option<Arc<Account>>>,
+    unpaid_bytes: AtomicU64,
+    received_us: AtomicU64,
     head: Mutex<Share>,
     /// The sum of its [charges](super::Charge).
     pub(super) body_bytes: AtomicU64,
@@ -74,6 +79,9 @@ impl Connection {
             id,
             opened: OnceLock::new(),
             key: Mutex::default(),
+            account: Mutex::default(),
+            unpaid_bytes: 0.into(),
+            received_us: 0.into(),
             body_bytes: 0.into(),
             is_admitted: false.into(),
             head_bytes: 0.into(),
@@ -118,7 +126,29 @@ impl Connection {
         // Every thread would otherwise write to the key's count of references.
         if known.as_ref().map(Arc::as_ptr) != key.map(Arc::as_ptr) {
             *known = key.cloned();
+            self.pay();
+            *self.account.lock() = None;
         }
+    }
+
+    /// When the request that was just let in may begin. Those that have no key share one account.
+    pub(crate) fn take_turn(&self, traffic: &Traffic, limit: Limit) -> Turn {
+        self.pay();
+        let now = cairn_traffic::now();
+        let open = || traffic.account(self.key.lock().as_ref().map_or("", |it| &it.id), now);
+        self.account.lock().get_or_insert_with(open).take_turn(limit, now)
+    }
+
+    fn pay(&self) {
+        let bytes = self.unpaid_bytes.swap(0, Relaxed);
+        if let Some(account) = self.account.lock().as_ref().filter(|_| bytes > 0) {
+            account.moved(bytes, cairn_traffic::now());
+        }
+    }
+
+    /// When the last byte of a body came, by [`cairn_traffic::now`].
+    pub(crate) fn received_at(&self) -> Duration {
+        Duration::from_micros(self.received_us.load(Relaxed))
     }
 
     /// Waits for `delay`, which is a penalty. Such time counts as the client's, or those who are
@@ -158,8 +188,9 @@ impl Connection {
 
     pub(super) fn received(&self, bytes: usize) {
         self.moved(bytes);
-        if !self.is_admitted.load(Relaxed) {
-            self.grow_head(bytes as u64);
+        match self.is_admitted.load(Relaxed) {
+            true => self.received_us.store(cairn_traffic::now().as_micros() as u64, Relaxed),
+            false => self.grow_head(bytes as u64),
         }
     }
 
@@ -179,6 +210,9 @@ impl Connection {
 
     pub(super) fn moved(&self, bytes: usize) {
         self.moved_bytes.store(self.moved_bytes.load(Relaxed) + bytes as u64, Relaxed);
+        if self.unpaid_bytes.fetch_add(bytes as u64, Relaxed) + bytes as u64 >= PROGRESS_BYTES {
+            self.pay();
+        }
     }
 
     /// Notes that the next step is the client's, and says whether there is room to wait for it.
@@ -241,6 +275,7 @@ impl Connection {
     }
 
     pub(super) fn close(&self) {
+        self.pay();
         self.clients.table.lock().remove(self);
         self.head.lock().resize(0);
     }

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use cairn_cluster::{Address, Bypass, Condition, ObjectInfo, VersionId};
 use futures::{StreamExt, stream};
-use hyper::HeaderMap;
 use hyper::header::HeaderValue;
+use hyper::{HeaderMap, StatusCode};
 use s3s::S3ErrorCode::{ServiceUnavailable, SlowDown};
 use s3s::dto::{DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, Error, ObjectIdentifier};
 use s3s::header::X_AMZ_DELETE_MARKER;
@@ -23,6 +23,7 @@ use crate::error::OrS3Error;
 use crate::guard::{BYPASS_GOVERNANCE, Permit};
 use crate::object_lock::bypass_in;
 use crate::text::encode_path;
+use crate::visit::{Batch, Deletion};
 use crate::xml_answer::echoed;
 
 const MAX_KEYS_A_BATCH: usize = 1000;
@@ -68,6 +69,11 @@ impl Operations {
             .concat();
         let mut outcomes = self.coordinator.node().in_batches(deletes).await;
         outcomes.sort_by_key(|(place, _)| *place);
+        if let Some(Batch(told)) = request.extensions.get() {
+            told.get_or_init(|| {
+                outcomes.iter().zip(objects).map(|((_, it), object)| deletion(object, it)).collect()
+            });
+        }
         require_progress(&outcomes)?;
         let (mut deleted, mut errors) = (Vec::new(), Vec::new());
         for ((_, outcome), object) in outcomes.into_iter().zip(batch.objects) {
@@ -213,6 +219,15 @@ impl Operations {
             deleted => Ok(deleted.or_s3_error()?.and_then(|it| it.marker)),
         }
     }
+}
+
+fn deletion(object: &ObjectIdentifier, outcome: &Outcome) -> Deletion {
+    let failure = |error: &S3Error| {
+        let status = error.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        (status, error.code().as_str().into())
+    };
+    let outcome = outcome.as_ref().map(|marker| marker.map(|id| id.to_string())).map_err(failure);
+    Deletion { object: object.key.clone(), version_id: object.version_id.clone(), outcome }
 }
 
 /// What one entry of a batch asks, if the policy of its sender allows that.
