@@ -242,6 +242,7 @@ impl Map {
                 Topic::HostsAreListed => "the refusal of unknown hosts".into(),
                 Topic::KeyPolicy(id) => format!("the policy of {id}"),
                 Topic::KeyLimit(id) => format!("the limit of {id}"),
+                Topic::AdminToken(name) => format!("the admin token {name}"),
                 Topic::BucketPolicy(_) => format!("the policy of {bucket}"),
                 Topic::PublicAccessBlock(_) => format!("the public access block of {bucket}"),
                 Topic::Ownership(_) => format!("the ownership controls of {bucket}"),

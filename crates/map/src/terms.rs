@@ -29,6 +29,15 @@ impl Map {
         first.filter(|(_, it)| !it.terms.text.is_empty()).map(|(name, _)| name.as_str())
     }
 
+    /// The names of all admin tokens that there have been, in order.
+    pub fn admin_tokens(&self) -> impl Iterator<Item = &str> {
+        let later = self.additions.terms.range(Topic::AdminToken(String::new())..);
+        later.map_while(|(topic, _)| match topic {
+            Topic::AdminToken(name) => Some(name.as_str()),
+            _ => None,
+        })
+    }
+
     /// Whether unknown hosts are refused. A cluster that was upgraded first has its own listed.
     pub fn refuses_unknown_hosts(&self) -> bool {
         self.level.previous >= Level::FOURTH || self.terms(&Topic::HostsAreListed).is_some()

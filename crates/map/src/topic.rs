@@ -25,6 +25,8 @@ pub enum Topic {
     Target(String),
     /// How much the access key with this id may ask of a node.
     KeyLimit(String),
+    /// The admin token with this name.
+    AdminToken(String),
 }
 
 impl Topic {
@@ -38,7 +40,7 @@ impl Topic {
         match *self {
             Self::BucketPolicy(id) | Self::PublicAccessBlock(id) | Self::Ownership(id) => Some(id),
             Self::Host(_) | Self::HostsAreListed | Self::Target(_) => None,
-            Self::KeyPolicy(_) | Self::KeyLimit(_) => None,
+            Self::KeyPolicy(_) | Self::KeyLimit(_) | Self::AdminToken(_) => None,
         }
     }
 
@@ -52,8 +54,9 @@ impl Topic {
         !matches!(self, Self::Host(_) | Self::HostsAreListed | Self::Target(_) | Self::KeyLimit(_))
     }
 
+    /// Whether it can allow something.
     pub(crate) fn is_a_policy(&self) -> bool {
-        matches!(self, Self::KeyPolicy(_) | Self::BucketPolicy(_))
+        matches!(self, Self::KeyPolicy(_) | Self::BucketPolicy(_) | Self::AdminToken(_))
     }
 }
 

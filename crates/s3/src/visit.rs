@@ -131,6 +131,7 @@ impl Visit {
             client: Some(self.client),
             key: self.signer.as_ref().map(|it| it.key.id.clone()),
             session: self.signer.as_ref().and_then(Signer::session_name).map(String::from),
+            admin_token: None,
             method: cut(self.method.as_str(), 16).into(),
             operation: self.operation.map(String::from),
             bucket: bucket.into(),

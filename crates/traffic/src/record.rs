@@ -17,6 +17,9 @@ pub struct Record {
     pub key: Option<String>,
     /// The name of that key's temporary credentials.
     pub session: Option<String>,
+    /// For a request to the admin port, the name of its token.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub admin_token: Option<String>,
     /// That of HTTP.
     pub method: String,
     /// S3's name for it.

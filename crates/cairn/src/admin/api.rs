@@ -302,6 +302,20 @@ pub enum Command {
         #[arg(long, value_name = "SIZE")]
         bytes: Option<String>,
     },
+    /// Makes an admin token for one person or program. The logs then name it
+    CreateToken {
+        /// Whose it is
+        name: String,
+        /// Let it only look at the cluster's state: it can change nothing, and read no object or secret
+        #[arg(long)]
+        #[serde(default)]
+        read_only: bool,
+    },
+    /// Ends an admin token
+    RevokeToken {
+        /// As `tokens` shows it
+        name: String,
+    },
     /// Says whether a key may create buckets
     MayCreateBuckets {
         /// The key's id
@@ -357,6 +371,9 @@ pub struct Done {
     /// The key that was made, if one was.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub key: Option<cairn_map::AccessKey>,
+    /// Likewise an admin token.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
 }
 
 /// The cluster, as one node sees it.
@@ -428,6 +445,9 @@ pub struct Status {
     pub unlisted_buckets: Vec<String>,
     /// Without their secrets, and by this node's map. `/v1/keys` has those that are in force.
     pub keys: Vec<KeyStatus>,
+    /// The admin tokens that have names.
+    #[serde(default)]
+    pub tokens: Vec<super::named_tokens::TokenStatus>,
 }
 
 /// How full some disks are, with every copy counted.

@@ -10,6 +10,7 @@ pub mod encryption;
 pub mod hosts;
 mod maintenance;
 mod memory_snapshots;
+pub mod named_tokens;
 mod objects;
 pub mod parting;
 mod plots;
@@ -71,7 +72,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         ..daemon.limits()
     };
     let clients = Clients::new("admin", limits, &mut metrics.registry());
-    let guard = token::Guard::new(&token, &mut metrics.registry());
+    let guard = token::Guard::new(&token, daemon.clone(), &mut metrics.registry());
     let tickets = tickets::Tickets::new(&token);
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
@@ -95,9 +96,12 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
     let all = Router::new()
         .route(READY_PATH, get(ready))
         .route(WHOLE_PATH, get(whole))
-        .route("/metrics", get(scrape).with_state((guard, metrics)))
+        .route("/metrics", get(scrape).with_state((guard.clone(), metrics)))
         .merge(console::routes())
-        .merge(objects::download_route(tickets))
+        .merge(
+            objects::download_route(tickets)
+                .route_layer(from_fn_with_state(guard.clone(), token::log_download)),
+        )
         .merge(guarded)
         .layer(axum::middleware::map_response(console::confine))
         .with_state(daemon);
@@ -130,8 +134,8 @@ async fn scrape(
     Extension(connection): Extension<Arc<Connection>>,
     headers: HeaderMap,
 ) -> impl IntoResponse {
-    let has_token =
-        headers.contains_key(header::AUTHORIZATION) && guard.admits(&headers, &connection).await;
+    let has_token = headers.contains_key(header::AUTHORIZATION)
+        && guard.admits(&headers, &connection).await.is_some();
     let page = if has_token { metrics.render_with_private() } else { metrics.render() };
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], page)
 }
@@ -192,11 +196,15 @@ fn parse_command(given: &Value) -> anyhow::Result<Command> {
     Ok(command)
 }
 
-async fn command(State(daemon): Shared, Json(given): Json<Value>) -> Answer<Json<Done>> {
+async fn command(
+    State(daemon): Shared,
+    Extension(token::Holder(token)): Extension<token::Holder>,
+    Json(given): Json<Value>,
+) -> Answer<Json<Done>> {
     let malformed = |error| (StatusCode::UNPROCESSABLE_ENTITY, format!("{error}\n"));
     let command = parse_command(&given).map_err(malformed)?;
     daemon.host().map_err(unavailable)?;
-    tracing::info!(?command, "an operator gave a command");
+    tracing::info!(?command, token, "an operator gave a command");
     // In a task of its own, so that a client that hangs up does not leave it half done.
     let sender = Sender::current().expect("each connection has one");
     let done = tokio::spawn(sender.scope(async move { commands::execute(&daemon, command).await }));

@@ -83,6 +83,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
             .collect(),
         public_buckets: buckets_that_are(&[Public::Unlisted, Public::Listed]),
         unlisted_buckets: buckets_that_are(&[Public::Unlisted]),
+        tokens: super::named_tokens::statuses(&map),
         keys: super::access::key_statuses(&map),
     })
 }

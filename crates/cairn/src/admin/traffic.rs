@@ -47,7 +47,7 @@ pub(super) fn routes() -> Router<Arc<Daemon>> {
     Router::new().route(PATH, put(watch))
 }
 
-fn require_level(map: &Map) -> Result<()> {
+pub(super) fn require_level(map: &Map) -> Result<()> {
     ensure!(
         map.active_level() >= Level::FOURTH,
         "this needs feature level 4; finish the upgrade with `raise-level`"

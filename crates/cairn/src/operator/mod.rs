@@ -84,6 +84,8 @@ enum Action {
     Locate(VersionName),
     /// Lists the access keys, and what each may do
     Keys,
+    /// Lists the admin tokens that have names
+    Tokens,
     /// Shows the progress of rebuilds and moves until they are over and the cluster is whole
     #[command(visible_alias = "rebuild")]
     Wait {
@@ -136,6 +138,7 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
         Action::Targets(action) => action.run(&args, &client, &status),
         Action::Traffic(action) => action.run(&args, &client, &status),
         Action::Status => args.show(&status, tables::status(&status)),
+        Action::Tokens => args.show(&status.tokens, tables::tokens(&status)),
         Action::Nodes => args.show(&status.nodes, tables::nodes(&status)),
         Action::Disks => args.show(&status.nodes, tables::disks(&status)),
         Action::Doubts => args.show(&status.doubts, tables::doubts(&status, None)),
@@ -358,6 +361,7 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
             .into(),
         Command::RemoveHost { name } => format!("Whoever uses {name} will be refused from now on."),
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
+        Command::RevokeToken { name } => format!("The token of {name} will be refused from now on."),
         // It asks by itself.
         Command::AcceptTime { .. } => return None,
         Command::Drain(_)
@@ -376,6 +380,7 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         | Command::SetPolicy { .. }
         | Command::RemovePolicy { .. }
         | Command::SetLimit { .. }
+        | Command::CreateToken { .. }
         | Command::SetPublic { .. }
         | Command::SetQuota { .. }
         | Command::Withdraw { .. }

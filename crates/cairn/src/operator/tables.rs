@@ -257,12 +257,26 @@ pub fn keys(keys: &[KeyStatus]) -> String {
     table(&["ID", "NAME", "RIGHTS", "EXPIRES"], rows.collect())
 }
 
+pub fn tokens(status: &Status) -> String {
+    let rows = status.tokens.iter().map(|token| {
+        let rights = match (token.works, token.read_only) {
+            (false, _) => "none since a restore; run `restore-settings`, or `create-token` again",
+            (true, true) => "read-only",
+            (true, false) => "all",
+        };
+        vec![token.name.clone(), rights.into()]
+    });
+    table(&["NAME", "RIGHTS"], rows.collect())
+}
+
 pub fn done(done: &Done) -> String {
     match &done.key {
         Some(key) => {
             format!("{}\n\n  Access key  {}\n  Secret key  {}", done.message, key.id, key.secret)
         }
-        None => done.message.clone(),
+        None => {
+            done.token.iter().fold(done.message.clone(), |text, it| format!("{text}\n\n  {it}"))
+        }
     }
 }
 

@@ -13,6 +13,7 @@ mod hosts;
 mod policies;
 mod rotten_tags;
 mod small_extents;
+mod traffic;
 
 use std::ffi::OsString;
 use std::io::Write;

@@ -20,7 +20,7 @@ pub use cairn_register::coordinator::*;
 pub use self::in_force::RightsError;
 pub use self::put::Put;
 pub use self::tags::Description;
-pub use self::versions::{Due, OldVersions, Proposal};
+pub use self::versions::{Due, Expired, OldVersions, Proposal};
 use crate::{Node, RestoreGuard};
 
 /// Carries out clients' requests.
@@ -29,12 +29,19 @@ pub struct Coordinator {
     registers: Arc<Registers>,
     barriers: in_force::Barriers,
     copies: copies::Copies,
+    /// Is told of all that this node expires.
+    pub on_expiry: std::sync::OnceLock<Box<dyn Fn(Expired) + Send + Sync>>,
 }
 
 impl Coordinator {
     pub fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
         let (barriers, copies) = (in_force::Barriers::new(&node), Default::default());
-        Arc::new(Self { registers: Registers::new(node, guard), barriers, copies })
+        Arc::new(Self {
+            registers: Registers::new(node, guard),
+            barriers,
+            copies,
+            on_expiry: Default::default(),
+        })
     }
 }
 

@@ -98,7 +98,7 @@ impl Connection {
     }
 
     /// Unlike the address by which clients are told apart, this has all the bits of IPv6.
-    pub(crate) fn peer_address(&self) -> IpAddr {
+    pub fn peer_address(&self) -> IpAddr {
         self.opened.get().map_or(self.address, |it| it.0)
     }
 

@@ -56,6 +56,18 @@ pub struct OldVersions {
     pub noted_for: Option<ObjectInfo>,
 }
 
+/// One write of an expiry, for the audit trail.
+pub struct Expired {
+    /// The key of the name's null version.
+    pub null: Key,
+    /// The version that is deleted, or else the marker that is added.
+    pub id: VersionId,
+    /// Whether it deletes the current object as a client that gives no id would.
+    pub is_current: bool,
+    /// If not, its claim has failed, and may yet be finished.
+    pub is_sure: bool,
+}
+
 impl Proposal {
     /// How many registers it would write.
     pub fn writes(&self) -> usize {
@@ -104,7 +116,8 @@ impl Coordinator {
         }
         let _turn = self.turn_to_delete(null).await?;
         let claim = self.claim_to_delete(&proposer, placement).await?;
-        self.propose_expiry(&mut proposer, claim, Expiry { rules, removals: Vec::new() }).await
+        self.propose_expiry(&mut proposer, claim, Expiry { rules, removals: Vec::new() }, true)
+            .await
     }
 
     async fn expire_old(
@@ -144,7 +157,7 @@ impl Coordinator {
         self.require_room_for_claim(null, EntryFor::Ending, async { Ok(freed_bytes) }).await?;
         let claim = Claim { write, ..Claim::NOTHING };
         let removals = writes.into_iter().map(|it| (it.id, it.version)).collect();
-        self.propose_expiry(&mut proposer, claim, Expiry { rules, removals }).await
+        self.propose_expiry(&mut proposer, claim, Expiry { rules, removals }, false).await
     }
 
     /// This node's map has the epoch of the ballot, in which alone the claim can be chosen.
@@ -153,6 +166,7 @@ impl Coordinator {
         proposer: &mut Proposer<'_>,
         claim: Claim,
         expiry: Expiry,
+        is_current: bool,
     ) -> Result<usize, Error> {
         if self.node.route(proposer.key)?.doubt.is_some() && self.obeys(Rule::NoExpiryInDoubt) {
             return Err(Error::PossiblyStale);
@@ -160,7 +174,15 @@ impl Coordinator {
             return Ok(0);
         }
         let count = 1 + expiry.removals.len();
-        proposer.propose(Claim { expiry: Some(expiry), ..claim }).await.map(|_| count)
+        let own = claim.write.as_ref().map(|it| it.id);
+        let ids = Vec::from_iter(expiry.removals.iter().map(|it| it.0).chain(own));
+        let outcome = proposer.propose(Claim { expiry: Some(expiry), ..claim }).await;
+        if let Some(tell) = self.on_expiry.get() {
+            let (null, is_sure) = (proposer.key, outcome.is_ok());
+            ids.into_iter()
+                .for_each(|id| tell(Expired { null: null.clone(), id, is_current, is_sure }));
+        }
+        outcome.map(|_| count)
     }
 
     /// Its tags, among all else, must be as they were when it was `judged`.

@@ -7,4 +7,4 @@ mod locks;
 
 pub use cairn_register::coordinator::versions::*;
 
-pub use self::expire::{Due, OldVersions, Proposal};
+pub use self::expire::{Due, Expired, OldVersions, Proposal};

@@ -1,0 +1,64 @@
+//! Lines of the access log for what is done to objects without an S3 request.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use axum::http::{Method, StatusCode, Uri};
+use cairn_cluster::{Expired, Host, key};
+use cairn_map::Map;
+use cairn_s3::AccessLog;
+use cairn_traffic::Record;
+
+const MAX_WORD_BYTES: usize = 3200;
+
+fn record(operation: String) -> Record {
+    let time = humantime::format_rfc3339_millis(SystemTime::now()).to_string();
+    Record { time, operation: Some(operation), ..Record::default() }
+}
+
+/// Has `log` tell what lifecycle rules delete through this node, or try to.
+pub fn log_expiry(host: &Host, log: Arc<AccessLog>) {
+    let node = host.node().clone();
+    let tell = move |expired| _ = log.write(&of_expiry(&node.map(), &expired));
+    host.coordinator().on_expiry.get_or_init(|| Box::new(tell));
+}
+
+fn of_expiry(map: &Map, expired: &Expired) -> Record {
+    let bucket = key::bucket_of(&expired.null).and_then(|id| map.bucket(id));
+    let has_versions = bucket.is_some_and(|it| it.settings.versioning.has_versions());
+    let id = Some(expired.id.to_string());
+    Record {
+        bucket: bucket.map(|it| it.name.clone()).unwrap_or_default(),
+        object: key::Parsed::of(&expired.null)
+            .map(|it| String::from_utf8_lossy(it.name).into())
+            .unwrap_or_default(),
+        version_id: id.clone().filter(|_| !expired.is_current),
+        added_marker: id.filter(|_| expired.is_current && has_versions),
+        status: if expired.is_sure { 204 } else { 503 },
+        ..record("Expire".into())
+    }
+}
+
+/// A request to the admin port. Of its query, only what names an object is kept.
+pub fn of_admin(
+    (method, uri): (&Method, &Uri),
+    (client, token): (IpAddr, Option<&str>),
+    status: StatusCode,
+) -> Record {
+    let cut = |text: &str| text[..text.floor_char_boundary(MAX_WORD_BYTES)].to_owned();
+    let parameter = |wanted| {
+        let mut all = form_urlencoded::parse(uri.query()?.as_bytes());
+        all.find(|(name, _)| name == wanted).map(|(_, value)| cut(&value))
+    };
+    Record {
+        client: Some(client),
+        admin_token: token.map(String::from),
+        method: cut(method.as_str()),
+        bucket: parameter("bucket").unwrap_or_default(),
+        object: parameter("key").unwrap_or_default(),
+        version_id: parameter("version"),
+        status: status.as_u16(),
+        ..record(format!("Admin {}", cut(uri.path())))
+    }
+}
