@@ -13,6 +13,19 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, instance: n1, disk: /dev/sdb }
             exp_annotations: { summary: "/dev/sdb on n1 does not serve. See 'A disk has failed'." }
+  - name: a disk is slow only beside its own kind
+    interval: 1m
+    input_series:
+      - { series: 'cairn_disk_latency_seconds{job="c", kind="hdd", instance="n1", disk="a"}', values: 0.012x30 }
+      - { series: 'cairn_disk_latency_seconds{job="c", kind="hdd", instance="n2", disk="a"}', values: 0.015x30 }
+      - { series: 'cairn_disk_latency_seconds{job="c", kind="hdd", instance="n3", disk="a"}', values: 0.3x30 }
+      - { series: 'cairn_disk_latency_seconds{job="c", kind="ssd", instance="n4", disk="a"}', values: 0.0001x30 }
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: CairnDiskSlow
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: c, kind: hdd, instance: n3, disk: a }
+            exp_annotations: { summary: "a on n3 is far slower than its like. See 'A disk is slow or fails requests'." }
   - name: steady shedding pages, and requests for features that Cairn lacks do not
     interval: 1m
     input_series:

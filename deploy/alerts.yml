@@ -54,6 +54,23 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} is overloaded, and tells clients to slow down. See 'A node sheds load'."
+      - alert: CairnKeyFloods
+        expr: rate(cairn_s3_yielded_requests_total[5m]) > 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is slowing its busiest keys for the sake of the others. `cairn admin top` names them."
+      - alert: CairnDiskSlow
+        expr: cairn_disk_latency_seconds > on (job, kind) group_left 8 * quantile by (job, kind) (0.5, cairn_disk_latency_seconds) and cairn_disk_latency_seconds > 0.01
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.disk }} on {{ $labels.instance }} is far slower than its like. See 'A disk is slow or fails requests'."
+      - alert: CairnDiskFailsRequests
+        expr: increase(cairn_disk_errors_total[1h]) >= 10
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.disk }} on {{ $labels.instance }} fails requests. See 'A disk is slow or fails requests'."
       - alert: CairnNotWhole
         expr: max by (job) (cairn_troubles) > 0
         for: 6h

@@ -23,7 +23,7 @@ pub use io::{
     Activity, Command, Completion, Device, FLASH_OFFSET, Io, IoError, IoId, Priority, Sink, Traits,
 };
 pub use real::{
-    Control, Disk, Interface, OpenError, Options, Profile, SECTOR_BYTES, allocate, open,
+    Control, Disk, Interface, OpenError, Options, Profile, Pulse, SECTOR_BYTES, allocate, open,
     open_read_only, open_with_flash,
 };
 pub use sim::{Counters, Harm, Part, SimDisk};

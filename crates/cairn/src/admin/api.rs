@@ -547,6 +547,9 @@ pub struct DiskStatus {
     /// Its log, if it serves and has that on flash.
     #[serde(default)]
     pub flash_log: Option<crate::FlashLog>,
+    /// How its drive has lately answered, if that is open.
+    #[serde(default)]
+    pub pulse: Option<cairn_disk::Pulse>,
     /// Its part in [`Status::removed_buckets`].
     #[serde(skip)]
     pub(super) kept: Vec<cairn_cluster::KeptBucket>,

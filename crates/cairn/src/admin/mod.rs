@@ -18,6 +18,7 @@ pub mod put_back;
 pub mod removed_buckets;
 mod service;
 pub mod settings;
+mod sick_disks;
 mod status;
 pub mod targets;
 mod tickets;

@@ -47,6 +47,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     };
     warnings.extend(super::settings::lost_policies_warning(&map));
     warnings.extend(super::hosts::warning(&map));
+    warnings.extend(super::sick_disks::warnings(&nodes));
     warnings.extend(service::room_warning(&nodes));
     warnings.extend(super::settings::lost_rules_warning(&map));
     warnings.extend(large_folder_warnings(&map, &nodes));
@@ -172,6 +173,7 @@ async fn node_status(
         capacity_bytes: None,
         scrubbed_percent: None,
         flash_log: None,
+        pulse: None,
         old_uploads: OldUploads::default(),
         large_folders: Vec::new(),
         disputes: Vec::new(),
@@ -202,6 +204,7 @@ fn shortest_first(name: &str) -> (usize, String) {
 fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
     let scrubbed_percent = seen.as_ref().and_then(|seen| seen.scrubbed_percent);
     let flash_log = seen.as_ref().and_then(|seen| seen.flash_log.clone());
+    let pulse = seen.as_ref().and_then(|seen| seen.pulse);
     let old_uploads = seen.as_ref().map(|seen| seen.old_uploads).unwrap_or_default();
     let disputes = seen.iter().flat_map(|seen| seen.disputes.clone()).collect();
     let large_folders = seen.iter().flat_map(|seen| seen.large_folders.clone()).collect();
@@ -233,6 +236,7 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
         capacity_bytes,
         scrubbed_percent,
         flash_log,
+        pulse,
         old_uploads,
         large_folders,
         disputes,

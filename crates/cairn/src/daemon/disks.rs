@@ -73,6 +73,8 @@ pub struct LocalDisk {
     pub withheld: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub flash_log: Option<FlashLog>,
+    #[serde(default)]
+    pub pulse: Option<cairn_disk::Pulse>,
 }
 
 impl Daemon {
@@ -286,6 +288,7 @@ impl Daemon {
                     DiskState::Serving(id) => host.kept_on(id),
                     _ => Vec::new(),
                 },
+                pulse: open.as_ref().map(|device| device.pulse()),
                 usage: open.and_then(|device| device.usage()),
                 problem: stats
                     .is_none()

@@ -185,11 +185,23 @@ pub fn disks(status: &Status) -> String {
         }
         rows.extend(node.disks.iter().map(|disk| [&start[..], &disk_cells(disk)].concat()));
     }
-    let heads = ["NODE", "ZONE", "DISK", "PATH", "STATE", "PARTITIONS", "USED", "CAPACITY", ""];
+    let heads = [
+        "NODE",
+        "ZONE",
+        "DISK",
+        "PATH",
+        "STATE",
+        "PARTITIONS",
+        "USED",
+        "CAPACITY",
+        "MS",
+        "ERRORS",
+        "",
+    ];
     table(&heads, rows)
 }
 
-fn disk_cells(disk: &DiskStatus) -> [String; 7] {
+fn disk_cells(disk: &DiskStatus) -> [String; 9] {
     let size = |bytes: Option<u64>| bytes.map_or("-".into(), |bytes| ByteSize(bytes).to_string());
     let state = serde_json::to_value(disk.state).unwrap_or_default();
     [
@@ -199,6 +211,8 @@ fn disk_cells(disk: &DiskStatus) -> [String; 7] {
         disk.partitions.to_string(),
         size(disk.used_bytes),
         size(disk.capacity_bytes),
+        disk.pulse.and_then(|it| it.latency_ms).map_or("-".into(), |ms| format!("{ms:.1}")),
+        disk.pulse.map_or("-".into(), |it| it.errors.to_string()),
         disk.problem
             .clone()
             .or(disk.scrubbed_percent.map(|done| format!("scrubbed {done}%")))

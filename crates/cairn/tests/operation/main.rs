@@ -31,6 +31,7 @@ mod removed_buckets;
 mod runbook;
 mod secrets;
 mod setup;
+mod sick_disks;
 mod signals;
 mod time;
 mod true_words;
