@@ -83,6 +83,7 @@ that passed all its tests could still lose data.
 | [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
 | [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |
 | [Who gives way](who-gives-way.md) | When a port runs short, it closes the connections that have waited longest and whose owners hold most. **Later** requests were made to wait for that memory, and read buffers were charged. |
+| [Fair shares](fair-shares.md) | An overloaded node paces its busiest keys at a rate that it finds by their latency, and spares what is usual for each. |
 | [Calls between nodes](calls-between-nodes.md) | All that has queued goes in one write, and small calls have a connection of their own. **Later** a busy connection came to [gather calls before it writes](cpu-per-request.md#fewer-packets). |
 | [Planned work](planned-work.md) | A maintenance with a deadline, and notice before a stop: a rolling restart moves no data and fails no request. |
 | [Running a node](running-a-node.md) | A disk is formatted, and a cluster founded, only with leave that is given once. |

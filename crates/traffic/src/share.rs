@@ -22,6 +22,8 @@ const CREEP: f64 = 1.001;
 const NEAR: f64 = 0.8;
 /// The part of its throughput in the overload that the node always keeps.
 const KEPT: f64 = 0.4;
+/// So few requests are not in each other's way, however slow they are.
+const FEW: f64 = 2.0;
 const LEAST_SHARE: f64 = 5.0;
 /// The share ends when it has held nobody back for so long, or the overload has lasted so long in spite of it.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -98,7 +100,8 @@ impl Sharing {
     }
 
     fn adjust(&mut self, share: f64, period: &Period) -> Option<f64> {
-        let (is_overloaded, may_fall) = (period.is_mostly_slow(), period.rate > self.least_rate);
+        let is_overloaded = period.is_mostly_slow();
+        let may_fall = period.rate > self.least_rate && period.under_way > FEW;
         let lasting = |so_far: Duration, goes_on| (so_far + period.length) * u32::from(goes_on);
         self.unbound_for = lasting(self.unbound_for, !period.was_binding);
         self.in_vain_for = lasting(self.in_vain_for, is_overloaded);
