@@ -10,7 +10,7 @@ use cairn_store::LatencyLimits;
 use cairn_traffic::{Record, Speed, now};
 use hyper::header::{CONTENT_LENGTH, HeaderValue};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method, Request, StatusCode, Uri};
+use hyper::{Method, Request, StatusCode, Uri};
 use percent_encoding::percent_decode_str;
 use s3s::HttpResponse;
 use s3s::header::{
@@ -173,12 +173,6 @@ impl Visit {
             }
         })
     }
-}
-
-/// Whom a trusted proxy names as its client. Whatever comes before its own word is that client's.
-pub fn forwarded_for(headers: &HeaderMap) -> Option<IpAddr> {
-    let list = headers.get_all("x-forwarded-for").iter().next_back()?.to_str().ok()?;
-    list.rsplit(',').next()?.trim().parse().ok()
 }
 
 fn version_id_in(query: &str) -> Option<String> {

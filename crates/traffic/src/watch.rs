@@ -38,7 +38,7 @@ pub struct Filter {
     /// Whether the status must be 400 or more.
     pub errors: bool,
     /// The least time until the answer.
-    pub least_ms: f64,
+    pub least_us: u64,
     /// Whether to add them up, and keep no records.
     pub as_sums: bool,
 }
@@ -95,7 +95,7 @@ impl Filter {
         self.key.as_ref().is_none_or(|it| Some(it) == record.key.as_ref())
             && self.bucket.as_ref().is_none_or(|it| *it == record.bucket)
             && (!self.errors || record.status >= 400)
-            && record.ms >= self.least_ms
+            && record.ms * 1000.0 >= self.least_us as f64
     }
 }
 

@@ -94,7 +94,7 @@ impl Choice {
             key: self.key.clone(),
             bucket: self.bucket.clone(),
             errors: self.errors,
-            least_ms: self.slower_than.unwrap_or_default().as_secs_f64() * 1000.0,
+            least_us: self.slower_than.unwrap_or_default().as_micros() as u64,
             as_sums,
         })
     }
