@@ -56,7 +56,7 @@ The rate in `cluster` went from 1 in 22,000 to 1 in 1,600 within an hour. Few ca
 | [A put's new birth passed for a put that had overtaken its tags](bugs/a-put-that-was-sent-again-looks-failed.md) | Cairn's: a wrong answer | Under 2,300 runs of `cluster` |
 | A disk that missed its flash stopped naming the remedy once it began to hand over | Cairn's: stuck | About 3,400 biased runs |
 | A scrub's read kept a disk from leaving its flash | Cairn's: an error | About 8,000 runs of `store` |
-| [A rotten version cannot be deleted beneath a failed write](bugs/a-rotten-version-beneath-a-failed-write.md) | Cairn's, older, and open | `swarm` |
+| [A rotten version cannot be deleted beneath a failed write](bugs/a-rotten-version-beneath-a-failed-write.md) | Cairn's, and older | `swarm` |
 | Two ways of losing flash, the new birth, and a late hand-over | The simulator's | |
 
 Each change had passed some hundreds of fresh seeds first. That finds what fails once in a hundred, and CI refuses what fails once in 40,000. So a mechanism needs its hours in the hunt before the run that judges it.

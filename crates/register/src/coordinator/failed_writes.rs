@@ -13,6 +13,7 @@ use cairn_store::{Key, Stat, Version};
 
 use super::attempts::{Access, Attempts};
 use super::calls::{CallEvent, Calls, Purpose};
+use super::conditional::next_step;
 use crate::counters::Event;
 use crate::message::{Op, Refusal, Reply, Unfinished};
 use crate::policy::Backoff;
@@ -124,6 +125,13 @@ impl Registers {
 
 type Answers = [Option<Unfinished>; MAX_SEATS];
 
+/// Whether `stat` records the loss of a claim's commit, and a member has answered with the very value
+/// that this was to replace.
+fn is_lost_step(stat: Stat, answer: Option<Unfinished>) -> bool {
+    let before = answer.and_then(|it| it.stat).filter(|it| it.object.is_some());
+    stat.is_lost() && before.is_some_and(|it| next_step(it.version).is_same_write(stat.version))
+}
+
 impl Search<'_> {
     async fn run(&mut self, route: &Route, alarm: Instant) -> Result<Answers, Refusal> {
         let mut calls = Calls::new(&self.coordinator.node, route.clone());
@@ -157,14 +165,22 @@ impl Search<'_> {
                 CallEvent::Late | CallEvent::Alarm => return Err(Refusal::Unreachable),
             }
         }
-        if let Some((holder, newest)) = self.newest(&answers) {
+        if let Some((holder, newest)) = self.newest(route, &answers) {
             self.spread(route, &answers, holder, newest).await?;
         }
         Ok(answers)
     }
 
     fn is_conclusive(&self, route: &Route, answers: &Answers) -> bool {
-        let newest = self.newest(answers).map(|(_, stat)| stat.version).unwrap_or_default();
+        let newest = self.newest(route, answers).map(|(_, stat)| stat);
+        let all_answered = route.seats().all(|seat| answers[seat].is_some());
+        // The third may show that it need not be spread, which cannot be done.
+        if !all_answered
+            && newest.is_some_and(|it| route.seats().any(|seat| is_lost_step(it, answers[seat])))
+        {
+            return false;
+        }
+        let newest = newest.map(|stat| stat.version).unwrap_or_default();
         // A bound leaves out what the seat itself holds, so it counts only if `newest` includes that.
         let is_covered = |bound: fn(Unfinished) -> Option<Version>| {
             route.is_read_quorum(|seat| {
@@ -172,7 +188,6 @@ impl Search<'_> {
                     && self.first[seat].and_then(bound).is_some_and(|it| it <= newest)
             })
         };
-        let all_answered = route.seats().all(|seat| answers[seat].is_some());
         let is_fenced = self.began_in.is_some_and(|epoch| epoch < route.epoch);
         match self.sought {
             Sought::Claim { hidden } => route
@@ -185,11 +200,14 @@ impl Search<'_> {
         }
     }
 
-    /// A claim's commit that is damaged cannot be read, and sorts below whatever replaces it.
-    fn newest(&self, answers: &Answers) -> Option<(Seat, Stat)> {
+    /// A claim's commit that is damaged cannot be read, and sorts below whatever replaces it. If it has
+    /// failed and its bytes are gone, no claim waits for it to be made void: that takes the bytes of the
+    /// value before, and one that has rotted too could then never be deleted.
+    fn newest(&self, route: &Route, answers: &Answers) -> Option<(Seat, Stat)> {
         let stats = answers.iter().enumerate().filter_map(|(seat, it)| Some((seat, (*it)?.stat?)));
         stats
             .filter(|(_, stat)| self.sought == Sought::Puts || !stat.is_damaged())
+            .filter(|&(_, stat)| !route.is_read_quorum(|seat| is_lost_step(stat, answers[seat])))
             .max_by_key(|(_, stat)| (stat.version, !stat.is_damaged()))
     }
 

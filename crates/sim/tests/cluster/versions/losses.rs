@@ -254,10 +254,9 @@ fn a_lone_member_serves_settled_versions_and_their_listing() {
     });
 }
 
-/// The failed write cannot be made void, as that takes the bytes, and no claim passes it until it is.
+/// The failed write cannot be made void, as that takes the bytes.
 #[test]
-#[should_panic(expected = "cannot be read: every reachable copy of the object is damaged")]
-fn known_issue_a_rotten_version_cannot_be_deleted_if_a_change_of_its_tags_reached_one_disk() {
+fn a_rotten_version_can_be_deleted_though_a_change_of_its_tags_reached_one_disk() {
     holds_once_enabled(async |stage| {
         let kept = stage.add().await;
         let unheard = (stage.cut(A, [B, C]), stage.hold_for(kept.id, [B, C], "Commit"));
@@ -267,6 +266,8 @@ fn known_issue_a_rotten_version_cannot_be_deleted_if_a_change_of_its_tags_reache
         drop(unheard);
         stage.order(Operation::Scrub).await?;
         sleep(ms(5000)).await;
+        stage.erase(kept.id).await;
+        assert_eq!(stage.by_id(kept.id).await, Ok(None));
         Ok(())
     });
 }
