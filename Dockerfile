@@ -3,9 +3,9 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --release --locked --bin cairn
+RUN rustup component add llvm-tools && cargo xtask pgo
 
 FROM debian:bookworm-slim
-COPY --from=build /src/target/release/cairn /usr/local/bin/
+COPY --from=build /src/target/pgo/cairn /usr/local/bin/
 ENTRYPOINT ["cairn"]
 CMD ["node", "--config", "/etc/cairn/node.toml"]
