@@ -1,8 +1,10 @@
 //! The calling end of one lane to one peer: its queue, and the task that dials and drives it.
 
+use std::future::poll_fn;
 use std::io::{self, ErrorKind};
 use std::mem;
 use std::net::{IpAddr, SocketAddr};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,17 +14,20 @@ use cairn_interleave::Mutex;
 use nix::sys::socket::{setsockopt, sockopt};
 #[cfg(not(test))]
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::net::TcpSocket;
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::frame::{CallId, Frame, Kind, violation};
+use crate::line::{Line, Waiter, silence};
 use crate::link::Link;
-use crate::timing::{Pulse, SILENT_BEATS, Tick};
 use crate::{Message, Timing, WINDOW_BYTES};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+
+/// A call of at most so many bytes is written by its caller, if fewer than so many await replies.
+/// On a busier connection it is cheaper to let the task write many at once.
+const DIRECT_BYTES: usize = 64 << 10;
+const DIRECT_CALLS: usize = 2;
 
 pub(crate) struct Dialer {
     pub(crate) tls: Arc<rustls::ClientConfig>,
@@ -55,10 +60,6 @@ impl Dialer {
     }
 }
 
-fn silence() -> io::Error {
-    io::Error::new(ErrorKind::TimedOut, "it is silent")
-}
-
 pub(crate) struct Caller {
     address: SocketAddr,
     dialer: Arc<Dialer>,
@@ -66,6 +67,8 @@ pub(crate) struct Caller {
     state: Mutex<State>,
     queued: Notify,
     sent_calls: AtomicU64,
+    /// The connection, while there is one. Whoever holds `state` may only try this lock.
+    line: parking_lot::Mutex<Option<Line>>,
 }
 
 enum State {
@@ -77,24 +80,11 @@ enum State {
     Down { reason: Arc<str>, last_wanted: Instant },
 }
 
-/// Where a call's outcome goes. It holds the call's share of the window even when the caller has
-/// given up, because the server is still at work.
-struct Waiter {
-    outcome: oneshot::Sender<Result<Message, CallError>>,
-    _window: OwnedSemaphorePermit,
-}
-
-impl Waiter {
-    fn finish(self, outcome: Result<Message, CallError>) {
-        let _ = self.outcome.send(outcome);
-    }
-}
-
 impl Caller {
     pub(crate) fn new(address: SocketAddr, dialer: Arc<Dialer>) -> Self {
         let window = Arc::new(Semaphore::new(WINDOW_BYTES));
-        let (queued, sent_calls) = Default::default();
-        Self { address, dialer, window, state: Mutex::new(State::Unused), queued, sent_calls }
+        let (state, (queued, sent_calls, line)) = (Mutex::new(State::Unused), Default::default());
+        Self { address, dialer, window, state, queued, sent_calls, line }
     }
 
     pub(crate) fn sent_calls(&self) -> u64 {
@@ -131,6 +121,22 @@ impl Caller {
                 self.dialer.runtime.spawn(self.clone().run());
             }
             State::Open(queue) => {
+                // To wake a task for each of a request's three calls would also wake a thread.
+                if queue.is_empty()
+                    && request.size_bytes() <= DIRECT_BYTES
+                    && let Some(mut held) = self.line.try_lock()
+                    && let Some(line) = held.as_mut()
+                    && line.is_clear()
+                    && line.unanswered_calls() < DIRECT_CALLS
+                {
+                    drop(state);
+                    self.sent_calls.fetch_add(1, Relaxed);
+                    line.push(request, waiter);
+                    if !line.try_send() {
+                        self.queued.notify_one();
+                    }
+                    return Ok(());
+                }
                 queue.push((request, waiter));
                 if queue.len() == 1 {
                     drop(state);
@@ -168,60 +174,57 @@ impl Caller {
     }
 
     async fn use_connection(&self, link: Link) {
-        let mut sent = FxHashMap::default();
-        let Err(error) = self.converse(link, &mut sent).await else { return };
+        /// Fails the calls in flight also if the task is dropped, as when the node stops.
+        struct Hangup<'a>(&'a Caller);
+        impl Drop for Hangup<'_> {
+            fn drop(&mut self) {
+                self.0.line.lock().take();
+            }
+        }
+        *self.line.lock() = Some(Line::new(link, self.dialer.timing));
+        let hangup = Hangup(self);
+        let Err(error) = self.converse().await else { return };
+        let unanswered = self.on_line(Line::take_unanswered);
+        drop(hangup);
         // After a reset the peer may well be back, and one dial will tell. After silence that dial
         // would keep the next calls waiting just as long again.
         if error.kind() == ErrorKind::TimedOut {
             self.mark_down(&error);
         }
         let broken = CallError::Broken(self.describe(error));
-        sent.into_values().for_each(|waiter| waiter.finish(Err(broken.clone())));
+        unanswered.for_each(|waiter| waiter.finish(Err(broken.clone())));
     }
 
     /// Sends requests and hands out replies until the connection is idle or fails.
-    async fn converse(
-        &self,
-        mut link: Link,
-        sent: &mut FxHashMap<CallId, Waiter>,
-    ) -> io::Result<()> {
-        let mut pulse = Pulse::new(self.dialer.timing);
-        let (mut batch, mut frames) = (Vec::new(), Vec::new());
-        let (mut call, mut silent_beats) = (CallId::default(), 0);
+    async fn converse(&self) -> io::Result<()> {
+        let mut batch = Vec::new();
         self.queued.notify_one();
         loop {
             tokio::select! {
                 biased;
                 () = self.queued.notified() => {
                     // On a busy connection, the tasks that are ready add their calls first.
-                    if !sent.is_empty() {
+                    if self.on_line(|line| line.unanswered_calls() > 0) {
                         tokio::task::yield_now().await;
                     }
-                    self.take_queued(&mut batch);
-                    self.sent_calls.fetch_add(batch.len() as u64, Relaxed);
-                    for (message, waiter) in batch.drain(..) {
-                        call.0 += 1;
-                        sent.insert(call, waiter);
-                        link.push(Frame { kind: Kind::Request, call, message });
-                    }
-                    pulse.stir();
+                    // In one step, or a caller could find the queue empty and overtake these.
+                    self.on_line(|line| {
+                        self.take_queued(&mut batch);
+                        self.sent_calls.fetch_add(batch.len() as u64, Relaxed);
+                        batch.drain(..).for_each(|(message, waiter)| line.push(message, waiter));
+                    });
                 }
-                tick = pulse.tick() => match tick {
-                    Tick::Idle => return Ok(()),
-                    Tick::Beat if sent.is_empty() => {}
-                    Tick::Beat if silent_beats == SILENT_BEATS => return Err(silence()),
-                    Tick::Beat => {
-                        silent_beats += 1;
-                        pulse.stir();
+                step = poll_fn(|cx| self.on_line(|line| line.poll_step(cx))) => {
+                    if let ControlFlow::Break(ended) = step {
+                        return ended;
                     }
-                },
-                result = link.exchange(&mut frames, usize::MAX) => {
-                    silent_beats = 0;
-                    frames.drain(..).try_for_each(|frame| deliver(frame, sent))?;
-                    result?;
                 }
             }
         }
+    }
+
+    fn on_line<T>(&self, work: impl FnOnce(&mut Line) -> T) -> T {
+        work(self.line.lock().as_mut().expect("only this task takes it away"))
     }
 
     /// Moves the whole queue into the empty `batch`, so that the next call notifies again.
@@ -274,17 +277,6 @@ impl Caller {
     fn describe(&self, what: impl std::fmt::Display) -> Arc<str> {
         format!("{}: {what}", self.address).into()
     }
-}
-
-fn deliver(frame: Frame, sent: &mut FxHashMap<CallId, Waiter>) -> io::Result<()> {
-    let outcome = match frame.kind {
-        Kind::Reply => Ok(frame.message),
-        Kind::Unanswered => Err(CallError::Unanswered),
-        Kind::Heartbeat => return Ok(()),
-        Kind::Request => return Err(violation("a request to a client")),
-    };
-    sent.remove(&frame.call).ok_or_else(|| violation("a reply to no call"))?.finish(outcome);
-    Ok(())
 }
 
 /// Why a call has no reply.

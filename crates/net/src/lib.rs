@@ -14,6 +14,7 @@ mod credentials;
 mod frame;
 mod handshakes;
 mod incident;
+mod line;
 mod link;
 mod message;
 mod server;

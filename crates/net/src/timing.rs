@@ -1,6 +1,8 @@
 //! How long connections wait, and the timer that each of them runs.
 
+use std::future::poll_fn;
 use std::pin::Pin;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::time::{Instant, Sleep};
@@ -61,12 +63,16 @@ impl Pulse {
     }
 
     pub(crate) async fn tick(&mut self) -> Tick {
-        self.timer.as_mut().await;
+        poll_fn(|cx| self.poll_tick(cx)).await
+    }
+
+    pub(crate) fn poll_tick(&mut self, cx: &mut Context<'_>) -> Poll<Tick> {
+        ready!(self.timer.as_mut().poll(cx));
         if !std::mem::take(&mut self.is_stirred) {
-            return Tick::Idle;
+            return Poll::Ready(Tick::Idle);
         }
         self.wake_after(self.idle);
-        Tick::Beat
+        Poll::Ready(Tick::Beat)
     }
 
     fn wake_after(&mut self, pause: Duration) {
