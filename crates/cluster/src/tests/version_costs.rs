@@ -75,6 +75,18 @@ async fn versions_cost_a_put_or_a_get_no_further_call_flush_or_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delete_and_the_note_of_its_date_share_one_flush() {
+    let stage = Stage::new().await;
+    let mut flushes = Vec::new();
+    for name in ["a", "b"] {
+        cost(&stage, async { stage.put(name, &body(1, 10)).await.unwrap() }).await;
+        let delete = async { stage.client.delete(&stage.bucket, name).await.unwrap() };
+        flushes.push(cost(&stage, delete).await.flushes);
+    }
+    assert_eq!(flushes, [3, 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lock_costs_nothing_but_a_look_at_the_clocks_before_a_retained_version_is_deleted() {
     let stage = Stage::new().await;
     stage.set_versioning(Enabled).await;

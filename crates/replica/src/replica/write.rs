@@ -1,5 +1,6 @@
 //! Taking a client's write.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use cairn_disk::Priority;
@@ -125,8 +126,11 @@ impl Handler<'_> {
         self.refresh_cache(&key, version, &content);
         let Content::Object { attributes, metadata, body } = content else {
             let delete = |store: &Handle| Some(store.delete(key.clone(), version));
-            self.replica.note_date_to_replace(&key, version, None).await?;
-            self.write(&key, version, delete).await?;
+            let note_and_delete = pin!(async {
+                self.replica.note_date_to_replace(&key, version, None).await?;
+                self.write(&key, version, delete).await
+            });
+            self.replica.store.with_one_flush(note_and_delete).await?;
             self.replica.unfinished.close_claim(&key, version, self.node.now());
             return self.replica.note_deleted_date(&key).await.map(|()| Reply::Done);
         };
