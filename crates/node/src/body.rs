@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use crate::counters::Event;
 use crate::message::{Contents, Lease, LeaseId, Op, Refusal, Reply, Response, Window};
+use crate::policy::tuning::CACHED_BESIDE_FLASH_BYTES;
 use crate::policy::{Cost, Share};
 use crate::retry::{Retries, Verdict};
 use crate::route::{Route, Seat};
@@ -448,8 +449,8 @@ impl Body {
     async fn prefer_own_disk(&mut self) {
         let node = &self.node;
         let Config { cache_bytes, window_bytes, min_hedge, .. } = node.config;
-        if self.unread.end - self.unread.start < (cache_bytes / 2).max(LONG_WINDOWS * window_bytes)
-        {
+        let cached_bytes = (cache_bytes / 2).min(CACHED_BESIDE_FLASH_BYTES);
+        if self.unread.end - self.unread.start < cached_bytes.max(LONG_WINDOWS * window_bytes) {
             return;
         }
         let is_fit = |standby: &&mut Source| {

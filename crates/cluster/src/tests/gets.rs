@@ -152,6 +152,21 @@ async fn a_member_reads_a_body_from_its_own_disk_unless_a_cache_could_hold_it() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_long_body_on_flash_is_neither_relayed_to_a_member_nor_cached() {
+    let (window_bytes, cache_bytes) = (128 << 10, 64 << 20);
+    let config = Config { window_bytes, cache_bytes, ..Stage::config() };
+    let disks = [cairn_store::Geometry::new(64 << 20, None); 3];
+    let stage = Stage::with_disks(&disks, vec![[1, 2, 3]], config).await;
+    let bytes = body(1, 9 << 20);
+    let (member, mut rest, mut got) = half_read(&stage, &bytes).await;
+    got.extend(drain(&mut rest).await.unwrap());
+    assert!(got == bytes);
+    assert!(stage.calls("Read").await.len() <= 2, "node {member} has it too");
+    assert!(stage.get("k").await.unwrap() == bytes);
+    assert!(stage.servers.iter().all(|it| it.node.cached_bytes() < 2 * window_bytes));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_get_outlives_the_members_own_disk_although_the_key_is_overwritten() {
     let (stage, bytes) = (Stage::new().await, body(1, 20 * WINDOW));
     let (member, mut rest, mut got) = half_read(&stage, &bytes).await;

@@ -138,6 +138,12 @@ pub const SEEK_WEIGHT: u32 = 2;
 /// the latency of one get for the hit rate of later ones.
 pub const WORTH_CACHING: Duration = ms(15);
 
+// Long gets.
+
+/// Flash gives a longer body as quickly as the cache does, so copying it there would only slow its
+/// first get. Nor is it worth fetching from another node's cache.
+pub const CACHED_BESIDE_FLASH_BYTES: u64 = 8 << 20;
+
 // Streamed puts.
 
 /// How many windows a client may be ahead of a member. This trades memory for the speed of one put.

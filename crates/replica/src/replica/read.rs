@@ -17,6 +17,7 @@ use crate::counters::Event;
 use crate::message::{
     Contents, Lease, LeaseId, Opener, Refusal, Reply, Response, SMALL_LANE_BYTES, Window, length,
 };
+use crate::policy::tuning::CACHED_BESIDE_FLASH_BYTES;
 use crate::policy::{Direction, Share, Work, selection};
 
 /// An object that is being read. It stays readable, whatever is written to its key meanwhile.
@@ -131,10 +132,11 @@ impl Handler<'_> {
             }
         }
         if !contents.window.covers(&range) {
+            let seeks = self.replica.store.seeks();
+            opened.home &= seeks || range.end - range.start <= CACHED_BESIDE_FLASH_BYTES;
             let lease = LeaseId(self.node.env.runtime.random());
             self.replica.readers.grant(lease, Arc::new(opened), self.node.now())?;
-            (contents.lease, contents.seeks) =
-                (Some(Lease::new(lease)), self.replica.store.seeks());
+            (contents.lease, contents.seeks) = (Some(Lease::new(lease)), seeks);
         }
         Ok(Reply::Opened(Some(stat), Some(contents)))
     }
