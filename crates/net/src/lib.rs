@@ -5,7 +5,8 @@
 //! and a stream is a series of calls with a few in flight.
 //!
 //! Each peer has one connection for each [`Lane`], made on first use and closed when idle. One
-//! task drives each end of it, and sends all that has queued up since its last turn in one write.
+//! task drives each end of it, and sends all that has queued up since its last turn in one write. Only
+//! a short call on a quiet connection is written by its caller.
 //! `docs/network.md` has the wire format and the limits.
 
 mod caller;

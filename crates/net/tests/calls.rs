@@ -194,6 +194,31 @@ async fn calls_reach_the_handler_in_order_and_may_be_answered_in_any() {
     assert_eq!(join_all(calls).await, requests.into_iter().map(Ok).collect::<Vec<_>>());
 }
 
+/// The caller's runtime has one thread, which the test keeps from the connection's task.
+#[tokio::test]
+async fn a_call_on_a_quiet_connection_leaves_without_its_task_and_overtakes_none() {
+    let (cluster, elsewhere) = (Cluster::new(), tokio::runtime::Runtime::new().unwrap());
+    let (tell, handled) = std::sync::mpsc::channel();
+    let handler = move |request: Message| {
+        tell.send(request.clone()).unwrap();
+        echo(request)
+    };
+    let bind = Server::bind(any_port(), cluster.credentials.clone(), cluster.timing, handler);
+    let server = elsewhere.spawn(bind).await.unwrap().unwrap();
+    let peer = cluster.peer(server.local_addr());
+    peer.call(Lane::Small, hello()).await.unwrap();
+    handled.recv().unwrap();
+
+    // The second is too long to be written by its caller.
+    let requests = [Message::new("first"), carrying(100 << 10), Message::new("third")];
+    let mut calls = requests.clone().map(|request| peer.call(Lane::Small, request).boxed());
+    assert!(calls.iter_mut().all(|call| call.now_or_never().is_none()));
+    let first = handled.recv_timeout(PATIENCE);
+    join_all(calls).await;
+    elsewhere.shutdown_background();
+    assert!([first.unwrap()].into_iter().chain(handled.try_iter()).eq(requests));
+}
+
 #[tokio::test]
 async fn calls_that_queue_up_share_tls_records_and_cannot_be_read_on_the_wire() {
     let cluster = Cluster::new();
