@@ -90,7 +90,7 @@ pub const TICKS_TO_CHECKPOINT: u32 = 15;
 pub const MOST_FLASH_CHUNKS: u32 = 32 << 10;
 /// An object is moved to small extents if it has this share of a large body's size. A smaller one
 /// costs more in seeks than it saves in moves, and takes memory in the table of pieces.
-pub const PIECE_SHARE: u64 = 3;
+pub const PIECE_SHARE: u64 = 5;
 /// So many of those may be written and not yet in the index. More give the elevator more choice.
 pub const PIECES_IN_FLIGHT: usize = 32;
 /// With this backlog, emptying the flash is as urgent as making room on the platter.
