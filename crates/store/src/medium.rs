@@ -47,11 +47,10 @@ impl<R> Medium<R> {
         self.scheduler.write(self.geometry.device_offset(place), data, priority, activity, after)
     }
 
-    /// Writes part of the index, in the background.
-    pub fn write_index(&mut self, place: Place, data: Bytes) -> Dependency {
+    /// Writes part of the index.
+    pub fn write_index(&mut self, place: Place, data: Bytes, priority: Priority) -> Dependency {
         let bytes = data.len() as u64;
-        let written =
-            self.write(place, data, Priority::Background, Activity::Index, Dependency::NONE);
+        let written = self.write(place, data, priority, Activity::Index, Dependency::NONE);
         self.index_writes.retain(|(write, _)| !self.scheduler.is_durable(*write));
         self.index_writes.push((written, bytes));
         written

@@ -86,7 +86,10 @@ pub const CLOSING_SHARE: u64 = 2;
 /// comes so many after a record. With the move between them, that must be well within a minute.
 pub const TICKS_ON_FLASH: u32 = 20;
 pub const TICKS_TO_CHECKPOINT: u32 = 15;
-/// It also leaves one that has so many chunks, as the owner of each is kept in memory.
+/// A checkpoint also comes when the log has filled all but this share of the spare extents. Sooner costs
+/// more seeks, and later the flash would be full before it ends.
+pub const CHECKPOINT_MARGIN_SHARE: usize = 4;
+/// The log also leaves an extent that has so many chunks, as the owner of each is kept in memory.
 pub const MOST_FLASH_CHUNKS: u32 = 32 << 10;
 /// An object is moved to small extents if it has this share of a large body's size. A smaller one
 /// costs more in seeks than it saves in moves, and takes memory in the table of pieces.

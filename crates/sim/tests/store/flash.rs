@@ -1,9 +1,12 @@
 //! The log on flash: what goes where, and what is left when the flash is not.
 
-use cairn_disk::{Activity, Command, FLASH_OFFSET, Faults, Image, Io};
+use std::sync::Arc;
+
+use cairn_disk::{Activity, Command, FLASH_OFFSET, Faults, Image, Io, Priority};
 use cairn_sim::store::Crash;
 use cairn_store::*;
 use futures::FutureExt;
+use parking_lot::Mutex;
 
 use crate::fixture::*;
 
@@ -302,6 +305,30 @@ fn a_full_flash_shows_in_the_gauge_and_the_log_comes_back_as_soon_as_there_is_ro
     disk.put_many(count..count + 1);
     disk.restart(Crash::Power).unwrap();
     disk.expect_many(0..count + 1);
+}
+
+#[test]
+fn a_hard_disks_checkpoint_is_a_commit_once_half_of_the_flash_is_taken() {
+    let config = Config { rotational: true, ..Config::default() };
+    let disk = Fixture::with(Geometry::tiny(256), config, 0).and_flash(10);
+    disk.rig.seek();
+    let priorities = Arc::new(Mutex::new(Vec::new()));
+    let noted = priorities.clone();
+    // With no moves, no extent of flash is freed.
+    disk.rig.hold_back(move |io| {
+        if is_index_write(io) && io.command.span().is_some_and(|span| span.start == 0) {
+            noted.lock().push(io.priority);
+        }
+        io.activity == Activity::Gc
+    });
+    disk.checkpoint();
+    for name in (0..).take_while(|_| disk.store.flash_backlog_percent() < 70) {
+        disk.put_many(name..name + 1);
+        disk.settle();
+    }
+    disk.checkpoint();
+    priorities.lock().dedup();
+    assert_eq!(*priorities.lock(), [Priority::Bulk, Priority::Foreground]);
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! sector in it costs nothing, and no part of the key space ever has to be given up as unknown.
 
 use bytes::Bytes;
-use cairn_disk::Buffer;
+use cairn_disk::{Buffer, Priority};
 use serde::{Deserialize, Serialize};
 
 use crate::Geometry;
@@ -111,19 +111,19 @@ impl IndexStream {
             Some(place) => place,
             None if medium.extents.free_count() <= leave_free => return None,
             None => {
-                self.write_out(medium);
+                self.write_out(medium, Priority::Background);
                 *self.place.insert(Place::start_of(medium.extents.allocate(Role::Index)?))
             }
         };
         self.unwritten.extend_from_slice(bytes);
         if self.unwritten.len() >= STRETCH_BYTES as usize {
-            self.write_out(medium);
+            self.write_out(medium, Priority::Background);
         }
         Some(Mirrored::to(place, bytes))
     }
 
     /// Writes what has been appended. Returns the dependency of all that the stream ever took.
-    pub fn write_out<R>(&mut self, medium: &mut Medium<R>) -> Dependency {
+    pub fn write_out<R>(&mut self, medium: &mut Medium<R>, priority: Priority) -> Dependency {
         if let Some(place) = self.place.filter(|_| !self.unwritten.is_empty()) {
             let padded = medium.geometry.round_up(self.unwritten.len() as u32);
             let mut buffer = Buffer::with_capacity(padded as usize);
@@ -131,7 +131,7 @@ impl IndexStream {
             buffer.resize(padded as usize);
             let data = buffer.freeze();
             for place in [place, place.plus(half_bytes(&medium.geometry))] {
-                let copy = medium.write_index(place, data.clone());
+                let copy = medium.write_index(place, data.clone(), priority);
                 self.written = medium.scheduler.and(self.written, copy);
             }
             self.place = Some(place.plus(padded));

@@ -128,6 +128,10 @@ impl Store {
     pub(super) fn advance_checkpoint(&mut self) -> bool {
         if self.checkpoints.is_running() {
             self.write_superblock();
+            if self.checkpoint_priority() == Priority::Foreground {
+                let published = self.checkpoints.running.iter().map(|running| running.published);
+                published.for_each(|published| self.medium.scheduler.hurry(published));
+            }
             return self.end_checkpoint();
         }
         let due = self.checkpoints.next.is_some()
@@ -198,7 +202,7 @@ impl Store {
     /// Writes what there is of the run and, once that is all of it, the manifest and the
     /// superblock. Gives up, to be called again, if there is no free extent.
     fn write_superblock(&mut self) -> Option<()> {
-        let reserve = self.reserve_for(Need::Record);
+        let (reserve, priority) = (self.reserve_for(Need::Record), self.checkpoint_priority());
         let Self { checkpoints, medium, index, index_stream, .. } = self;
         let checkpoint =
             checkpoints.running.as_mut().filter(|running| !running.superblock_written)?;
@@ -227,7 +231,7 @@ impl Store {
             .chain(self.compactions.extents_in_use())
             .collect();
 
-        let written = index_stream.write_out(medium);
+        let written = index_stream.write_out(medium, priority);
         let scheduler = &mut medium.scheduler;
         let abandoned = scheduler
             .edge(Edge::AbandonedCompactionBeforeSuperblock, self.compactions.abandoned_writes);
@@ -249,10 +253,9 @@ impl Store {
         }
         let area = Superblock { label, geometry, generation, manifest, flash }.encode_area();
         let [first, second] = superblock::area_offsets(geometry.disk_bytes);
-        let first =
-            scheduler.write(first, area.clone(), Priority::Background, Activity::Index, ready);
+        let first = scheduler.write(first, area.clone(), priority, Activity::Index, ready);
         let after = if scheduler.keeps(Edge::SuperblockBeforeSuperblock) { first } else { ready };
-        let second = scheduler.write(second, area, Priority::Background, Activity::Index, after);
+        let second = scheduler.write(second, area, priority, Activity::Index, after);
         scheduler.keep(checkpoint.published, &[first, second]);
         scheduler.want(checkpoint.published);
         checkpoint.superblock_written = true;

@@ -7,6 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use cairn_disk::Priority;
+
 use super::Store;
 use super::walks::{Job, WalkId};
 use crate::Edge;
@@ -222,7 +224,8 @@ impl Store {
         let stored =
             compaction.builder.store(stream, medium, &mut index.cache, leave_free).is_some();
         if !stored || (compaction.builder.finished && compaction.written.is_none()) {
-            let written = *compaction.written.insert(stream.write_out(medium));
+            let written =
+                *compaction.written.insert(stream.write_out(medium, Priority::Background));
             medium.scheduler.want(written);
         }
         let scheduler = &medium.scheduler;

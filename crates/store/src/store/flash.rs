@@ -6,17 +6,20 @@
 //! leave:  the log skips away ─> all its extents are reset ─> a superblock names none
 //! ```
 
+use cairn_disk::Priority;
 use rand::Rng;
 
 use super::operation::{Halt, Kind, Reply};
 use super::space::Need;
 use super::{Outcome, Store};
 use crate::entry::Entry;
-use crate::extent::Role;
+use crate::extent::{Extent, Role};
 use crate::flash::{Area, FlashState};
 use crate::place::ExtentId;
 use crate::scheduler::Dependency;
-use crate::tuning::{MOST_FLASH_CHUNKS, TICKS_ON_FLASH, TICKS_TO_CHECKPOINT};
+use crate::tuning::{
+    CHECKPOINT_MARGIN_SHARE, MOST_FLASH_CHUNKS, TICKS_ON_FLASH, TICKS_TO_CHECKPOINT,
+};
 use crate::{Edge, Error, FlashStats};
 
 #[derive(Default)]
@@ -172,13 +175,30 @@ impl Store {
     /// and takes the records to the platter. But each costs a hard disk several long seeks.
     pub(super) fn is_checkpoint_due_for_flash(&self) -> bool {
         let Some(area) = self.flash.named else { return false };
-        let (extents, filled) = (&self.medium.extents, self.log.filled().len() as u32);
-        filled >= (area.extents - 3) / 2
-            || filled >= (extents.free_flash().count() as u32).max(1)
+        let (extents, filled) = (&self.medium.extents, self.log.filled());
+        let spare = area.extents as usize - 3;
+        let margin = spare.div_ceil(CHECKPOINT_MARGIN_SHARE);
+        let is_soon_free = |it: &(_, &Extent)| matches!(it.1.role, Role::Free | Role::Resetting);
+        filled.len() >= spare - margin
+            || (filled.iter().any(|id| extents[*id].needed_bytes() == 0)
+                && extents.flash().take(spare + 3).filter(is_soon_free).count() <= margin)
             || self.flash.uncovered_ticks >= TICKS_TO_CHECKPOINT
             || (self.checkpoints.is_awaited()
                 && extents.resetting > 0
-                && extents.free_count() < self.watermarks().low)
+                && extents.free_count() < self.watermarks().low.max(extents.resetting))
+    }
+
+    /// Of a checkpoint's last writes. They follow one another, and two lie at the ends of the disk, so in
+    /// the background a busy hard disk takes seconds over them. With flash, all new room waits for that.
+    pub(super) fn checkpoint_priority(&self) -> Priority {
+        let Some(area) = self.flash.named.filter(|_| self.seeks()) else {
+            return Priority::Background;
+        };
+        let free = self.medium.extents.free_flash().count() as u32;
+        match 2 * free < area.extents - 3 || self.slack_bytes() == 0 {
+            true => Priority::Foreground,
+            false => Priority::Bulk,
+        }
     }
 
     /// What the reset of an extent or a piece of the platter waits for, beside the log.
