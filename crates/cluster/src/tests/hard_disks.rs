@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_store::{Block, Version};
+use cairn_store::{Block, Key, Version};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
 use super::stage::{SEEK, Stage, WINDOW, body, drain, timed};
 use super::world::Fate;
-use crate::message::{Content, Op, Source};
-use crate::{Config, key};
+use crate::message::{Content, Op, Opener, Source};
+use crate::{ByteRange, Config, key};
 
 const CACHE_BYTES: u64 = 1 << 20;
 
@@ -79,6 +79,31 @@ async fn what_is_read_elsewhere_as_its_home_is_busy_is_cached_at_its_home() {
     let before = reads();
     assert_eq!(stage.get("k").await, Ok(body(1, 100)));
     assert_eq!(reads(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_get_that_comes_back_after_a_quote_is_no_second_use_of_its_object() {
+    // Room for one object.
+    let stage = hard_disks(600).await;
+    let keys = ["a", "b"].map(|name| key::object(&stage.bucket, name).unwrap());
+    for name in ["a", "b"] {
+        stage.put(name, &body(2, 100)).await.unwrap();
+    }
+    let (node, cache) = (&stage.client.node, &stage.nodes[0].node.cache);
+    let is_kept = async |key: &Key, times, max_wait| {
+        let route = node.route(key).unwrap();
+        for _ in 0..times {
+            let opener = Opener::Get { max_wait, home: true };
+            let op = Op::Open { key: key.clone(), range: ByteRange::ALL, opener };
+            node.ask(&route, route.seat_of(cairn_map::DiskId(1)).unwrap(), op).await.unwrap();
+        }
+        cache.get(key, 0).is_some()
+    };
+    keys.iter().for_each(|key| _ = cache.remove(key, |_| true));
+    let first_visit = Some(Duration::from_secs(1));
+    assert!(is_kept(&keys[0], 1, first_visit).await);
+    assert!(!is_kept(&keys[1], 4, None).await);
+    assert!(is_kept(&keys[1], 4, first_visit).await);
 }
 
 #[tokio::test(start_paused = true)]

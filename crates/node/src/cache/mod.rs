@@ -99,7 +99,7 @@ impl Cache {
         Some(entry.clone())
     }
 
-    /// Counts a use of the window at `offset` that another node will serve.
+    /// Counts a use of the window at `offset` that is not here.
     pub fn count_use(&self, key: &[u8], offset: u64) {
         let (slot, shard) = self.slot(key, offset);
         shard.write().count_miss(slot);
@@ -120,10 +120,21 @@ impl Cache {
         metadata: Option<&Bytes>,
         window: &Window,
     ) {
-        let (slot, shard) = self.slot(key, range.start);
-        let mut shard = shard.write();
-        shard.count_miss(slot);
-        Self::keep(&mut shard, (slot, Role::Home), key, stat, metadata, window);
+        self.count_use(key, range.start);
+        self.fill(key, range.start, stat, metadata, window);
+    }
+
+    /// The same for the window at `offset`, whose use has been counted.
+    pub fn fill(
+        &self,
+        key: &[u8],
+        offset: u64,
+        stat: Stat,
+        metadata: Option<&Bytes>,
+        window: &Window,
+    ) {
+        let (slot, shard) = self.slot(key, offset);
+        Self::keep(&mut shard.write(), (slot, Role::Home), key, stat, metadata, window);
     }
 
     /// Memory for holding on to a body that is being streamed, unless it is too long to be offered.

@@ -17,6 +17,14 @@ const SPARE_DISCOUNT: u64 = 16;
 const MISSES_PER_HALVING: usize = 4;
 /// Each victim is the least valuable of this many.
 const SAMPLE: usize = 16;
+/// An entry with so many uses is busy. Popularity is even if, in so many samples, busy entries had under
+/// one part in so many of all uses.
+const BUSY_USES: u64 = 8;
+const CENSUS_SAMPLES: u64 = 128;
+const BUSY_SHARE: u64 = 8;
+/// Every entry then counts as having so many more uses. With fewer, chance would decide what is kept, and
+/// with more, an object that becomes busy would take longer to get in.
+const EVEN_USES: u64 = 2;
 const BYTES_PER_COUNTER: u64 = 512;
 
 /// Entries go by a hash of their slot. They carry their key, so a collision is only a miss.
@@ -30,14 +38,37 @@ pub struct Shard {
     /// A count-min sketch of uses.
     counters: Box<[AtomicU8]>,
     misses: usize,
+    census: Census,
+}
+
+/// Finds out whether popularity is even, as it is behind a CDN. A use then says little about the next.
+#[derive(Default)]
+struct Census {
+    samples: u64,
+    uses: u64,
+    busy_uses: u64,
+    is_even: bool,
+}
+
+impl Census {
+    fn take(&mut self, sample: impl Iterator<Item = u64>) {
+        for uses in sample {
+            self.uses += uses;
+            self.busy_uses += if uses >= BUSY_USES { uses } else { 0 };
+        }
+        self.samples += 1;
+        if self.samples == CENSUS_SAMPLES {
+            *self = Self { is_even: self.busy_uses * BUSY_SHARE < self.uses, ..Self::default() };
+        }
+    }
 }
 
 impl Shard {
     pub fn new(capacity_bytes: u64) -> Self {
         let counters = (capacity_bytes / BYTES_PER_COUNTER).max(64).next_power_of_two();
         let counters = (0..counters).map(|_| AtomicU8::new(0)).collect();
-        let entries = IndexMap::default();
-        Self { entries, capacity_bytes, used_bytes: 0, hand: 0, counters, misses: 0 }
+        let (entries, census) = Default::default();
+        Self { entries, capacity_bytes, used_bytes: 0, hand: 0, counters, misses: 0, census }
     }
 
     pub fn get(&self, slot: u64) -> Option<&Arc<Entry>> {
@@ -105,8 +136,12 @@ impl Shard {
     /// The first use counts for half: most of what is read once is not read again. No use counts for
     /// a quarter, or one large put would push out a hundred small objects that are as likely to be read.
     fn worth(&self, slot: u64, bytes: u64, role: Role) -> u64 {
-        let uses = u64::from(self.uses(slot));
+        self.worth_of(self.uses(slot).into(), bytes, role)
+    }
+
+    fn worth_of(&self, uses: u64, bytes: u64, role: Role) -> u64 {
         let quarter_uses = match role {
+            Role::Home if self.census.is_even => 4 * (uses + EVEN_USES),
             Role::Home => (4 * uses).saturating_sub(2).max(1),
             Role::Spare => 4 * uses / SPARE_DISCOUNT,
         };
@@ -116,9 +151,14 @@ impl Shard {
     fn victim(&mut self) -> Option<(u64, u64)> {
         let count = self.entries.len();
         self.hand = (self.hand + SAMPLE).checked_rem(count)?;
-        let sample =
-            (self.hand..self.hand + SAMPLE).filter_map(|at| self.entries.get_index(at % count));
-        sample.map(|(&slot, entry)| (self.worth(slot, entry.bytes, entry.role), slot)).min()
+        let sample: [_; SAMPLE] = std::array::from_fn(|nth| {
+            let (&slot, entry) =
+                self.entries.get_index((self.hand + nth) % count).expect("in range");
+            let uses = self.uses(slot).into();
+            (self.worth_of(uses, entry.bytes, entry.role), slot, uses)
+        });
+        self.census.take(sample.iter().map(|&(.., uses)| uses));
+        sample.into_iter().map(|(worth, slot, _)| (worth, slot)).min()
     }
 
     /// Halves every count now and then, so that what was once popular does not stay for ever.
@@ -235,6 +275,23 @@ mod tests {
         put(&cache, "spare", 200, 4 * KIB, Role::Spare);
         let own = put(&cache, "own", 12, 64 * KIB, Role::Home);
         assert_eq!(count_kept(&cache, &own), 12);
+    }
+
+    #[test]
+    fn while_popularity_is_even_the_smallest_objects_stay() {
+        let (cache, mut random) = (Cache::new(1024 * KIB, 1024 * KIB), 1_u64);
+        // The cache could hold the 200 smallest of these, which get a fifth of the reads.
+        let mut hits = |reads| {
+            let hit = |_: &usize| {
+                random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                let nth = (random >> 33) % 1000;
+                read(&cache, &format!("k{nth}"), if nth < 200 { 4 * KIB } else { 12 * KIB })
+            };
+            (0..reads).filter(hit).count()
+        };
+        hits(20_000);
+        let hits = hits(10_000);
+        assert!(hits > 1850, "{hits}");
     }
 
     #[test]

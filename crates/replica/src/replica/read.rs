@@ -27,6 +27,8 @@ pub struct Opened {
     priority: Priority,
     /// Whether what is read is cached here. Copies on other members would only take room.
     home: bool,
+    /// The get was quoted a wait here before, and its use of the first window was counted then.
+    has_returned: bool,
     /// Each window on flash has it, so that a range can start in any. `None` if nothing goes there.
     metadata: Option<Bytes>,
     /// What was read on opening, but did not fit in the answer.
@@ -98,7 +100,7 @@ impl Handler<'_> {
         let range = range.clip(object.size_bytes);
         let priority = if background { Priority::Background } else { Priority::Foreground };
         let mut opened =
-            Opened { key, reader, priority, home, metadata: None, surplus: Default::default() };
+            Opened { priority, home, has_returned: !is_new, ..Opened::uncached(key, reader) };
         let first = self.node.config.first_window(&range);
         count_use(&opened.key, first.start);
         let cached = self.cached(&opened, &first, true).await;
@@ -316,8 +318,11 @@ impl Handler<'_> {
         window: Window,
     ) -> Contents {
         if opened.home {
-            let stat = *opened.reader.stat();
-            self.node.cache.insert(&opened.key, range, stat, metadata.as_ref(), &window);
+            let (cache, stat) = (&self.node.cache, *opened.reader.stat());
+            if !(opened.has_returned && metadata.is_some()) {
+                cache.count_use(&opened.key, range.start);
+            }
+            cache.fill(&opened.key, range.start, stat, metadata.as_ref(), &window);
         }
         Contents {
             metadata: metadata.unwrap_or_default(),
@@ -337,6 +342,7 @@ impl Opened {
             reader,
             priority: Priority::Foreground,
             home: false,
+            has_returned: false,
             metadata: None,
             surplus: Mutex::default(),
         }
