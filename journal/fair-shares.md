@@ -28,7 +28,16 @@ Lanternfold's main application is always the heaviest key, and a monitor is alwa
 
 ## Figures
 
-FIGURES
+Six nodes of `cairn dev` had two disks each on the `hdd` profile. One key made 20 operations a second with `cairn bench`, and another had 512 clients, both with objects of 200 KiB and even popularity.
+The light key was measured for 40 s, from about 25 s after the flood began. The builds took turns, at real-time priority on a machine that was busy with other work.
+
+| | The light key's p99 of gets/puts, ms | The flood's operations a second |
+|---|---|---|
+| 13063706 | 270/2,671, 303/2,818, 266/2,408 | about 2,000 |
+| With shares | 40/95, 49/93, 44/86 | 1,170, 1,195, 1,099 |
+
+So the light key keeps its limits, narrowly, and the flood pays with over two fifths of its throughput: deep queues are what let a hard disk sort its seeks. The old build also failed 9 to 21 of the flood's requests in each run, and the new one none.
+The two builds differ in much else, such as the elevator. A flood that takes the processors was not measured.
 
 ## What is left
 
