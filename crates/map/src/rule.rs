@@ -184,6 +184,8 @@ pub enum Rule {
     LocksKeepVersioning,
     /// A plain write that is sent again in a new epoch is born in that one.
     ResentWritesAreBornAnew,
+    /// A conditional write is born only in an epoch in which puts above it were sought, whoever commits it.
+    FailedPutsBeforeEachBirth,
     /// A partition's owner settles a seal only once the feed has what it owes.
     FeedHoldsTheFloor,
     /// That duty belongs to one seat, and not to whichever member is well.
@@ -204,7 +206,7 @@ pub enum Rule {
 
 impl Rule {
     /// Every rule.
-    pub const ALL: [Self; 95] = [
+    pub const ALL: [Self; 96] = [
         Self::ReadRepair,
         Self::Fencing,
         Self::DurableVersions,
@@ -292,6 +294,7 @@ impl Rule {
         Self::BucketLocksFence,
         Self::LocksKeepVersioning,
         Self::ResentWritesAreBornAnew,
+        Self::FailedPutsBeforeEachBirth,
         Self::FeedHoldsTheFloor,
         Self::FeedFollowsTheSeat,
         Self::FeedIsOwedAfterPulls,

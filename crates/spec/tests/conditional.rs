@@ -68,12 +68,16 @@ fn the_promises_hold_with_more_requests_and_faults() {
 }
 
 /// The claim is stored, the delete reaches one member, and their epoch is sealed. The sweep then has
-/// the claim chosen by the other two.
+/// the claim chosen by the other two, as one of an earlier release may.
 fn a_claim_that_is_finished_after_a_delete() -> Bounds {
     let steps = |client, all: &[u8]| Vec::from_iter(all.iter().map(|&it| Action::Step(client, it)));
     let (claim, delete) = (steps(0, &[0, 0b011, 0, 0, 0b011, 0]), steps(1, &[0, 0b100]));
     let opening = [claim, delete, vec![Action::Seal], steps(2, &[0, 0, 0, 0b011, 0, 0])].concat();
-    Bounds { opening, ..Bounds::new(&[Replace, Delete, Sweep, Get], &[Seal, Leave]) }
+    Bounds {
+        opening,
+        is_upgrading: true,
+        ..Bounds::new(&[Replace, Delete, Sweep, Get], &[Seal, Leave])
+    }
 }
 
 #[test]
@@ -95,6 +99,7 @@ fn every_rule_is_needed() {
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
         (Rule::RestoredWritesAreVetted, Bounds::new(&[Put, Replace, Vet], &[Fail, RestoreTwice])),
+        (Rule::FailedPutsBeforeEachBirth, Bounds::new(&[Put, Replace, Sweep], &[Fail, Restart])),
         (Rule::FailedPutsInEachEpoch, Bounds::new(&[Put, Replace], &[Fail, RestoreTwice, Restart])),
     ] {
         expect_no_fault(&bounds);

@@ -68,6 +68,7 @@ fn bounds_for(rule: Rule) -> Option<Bounds> {
         | Rule::FailedPutsFirst
         | Rule::RenewedReservations
         | Rule::ResentWritesAreBornAnew
+        | Rule::FailedPutsBeforeEachBirth
         | Rule::RestoredWritesAreVetted
         | Rule::FailedPutsInEachEpoch
         | Rule::ClaimedVoids => return None,

@@ -35,7 +35,7 @@ use super::attempts::Attempts;
 use super::commit::{Resend, once_sent};
 use super::conditional::{above_the_floor, next_step};
 use super::dating::Dating;
-use super::failed_writes::Sought;
+use super::failed_writes::{Sought, Surfaced};
 use super::lock::Lock;
 use super::quorum_read::{Finding, Goal};
 use super::tally::version;
@@ -535,9 +535,24 @@ impl<'a> Proposer<'a> {
         });
         let resend = if obeys(Rule::FreshBallots) { Resend::OnlyIn(epoch) } else { Resend::Freely };
         let (key, version) = (key::register(self.key, id), self.with_birth_epoch(version));
+        if id == VersionId::Null && version.step > 0 && self.surfaced_in < Some(epoch) {
+            // This birth says that any earlier put above it has failed for good, which must be true.
+            match Box::pin(self.seek_puts_above(version)).await? {
+                Some(Surfaced { has_found: true, .. }) => return self.read(id).await.map(|_| true),
+                Some(Surfaced { route, .. }) if route.epoch != epoch => return Ok(false),
+                _ => {}
+            }
+        }
         match self.coordinator.commit(&key, version, &content, claim.size_bytes, resend).await {
             Err(_) if self.coordinator.node.route(self.key)?.epoch != epoch => Ok(false),
             committed => committed.map(|_| true),
+        }
+    }
+
+    async fn seek_puts_above(&self, version: Version) -> Result<Option<Surfaced>, Error> {
+        match self.coordinator.obeys(Rule::FailedPutsBeforeEachBirth) {
+            true => self.coordinator.surface(self.key, Sought::PutsAbove(version)).await.map(Some),
+            false => Ok(None),
         }
     }
 

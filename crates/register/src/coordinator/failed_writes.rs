@@ -26,6 +26,9 @@ use crate::{Error, Instant, Registers, VersionId};
 pub enum Sought {
     /// The plain ones that have been answered.
     Puts,
+    /// Those of them that can be read, and sort above this version. A disk that shows nothing is not
+    /// waited for, as it may be waiting for this search. It vets its writes before it shows them.
+    PutsAbove(Version),
     /// The commit of a claim from an earlier epoch. Voters know nothing of it, so all must answer,
     /// but for a disk that shows nothing until this search has ended.
     Claim { hidden: Option<DiskId> },
@@ -57,6 +60,8 @@ pub struct Surfaced {
     /// What members have and cannot read. A claim's commit among these is passed over, though the
     /// fault may pass.
     pub damaged: Vec<Stat>,
+    /// Whether it has found any of the sought writes, or a later one.
+    pub has_found: bool,
 }
 
 impl Registers {
@@ -98,8 +103,9 @@ impl Registers {
                     let heard = route.seats().filter(|&seat| answers[seat].is_some()).collect();
                     let stats = answers.iter().filter_map(|it| (*it)?.stat);
                     let damaged = stats.filter(Stat::is_damaged).collect();
+                    let has_found = search.newest(&route, &answers).is_some();
                     let other_versions = search.other_versions;
-                    return Ok(Surfaced { route, heard, other_versions, damaged });
+                    return Ok(Surfaced { route, heard, other_versions, damaged, has_found });
                 }
                 Err(refusal) => refusal,
             };
@@ -145,8 +151,7 @@ impl Search<'_> {
         while !self.is_conclusive(route, &answers) {
             if calls.is_idle() {
                 // Until a quorum has answered, ending one epoch after another would not help.
-                self.needs_fence =
-                    self.began_in.is_some() && route.seats().all(|seat| answers[seat].is_some());
+                self.needs_fence = self.began_in.is_some() && self.has_heard_all(route, &answers);
                 return Err(verdict.refusal());
             }
             match calls.next(alarm).await {
@@ -173,14 +178,16 @@ impl Search<'_> {
 
     fn is_conclusive(&self, route: &Route, answers: &Answers) -> bool {
         let newest = self.newest(route, answers).map(|(_, stat)| stat);
-        let all_answered = route.seats().all(|seat| answers[seat].is_some());
+        let all_answered = self.has_heard_all(route, answers);
         // The third may show that it need not be spread, which cannot be done.
         if !all_answered
             && newest.is_some_and(|it| route.seats().any(|seat| is_lost_step(it, answers[seat])))
         {
             return false;
         }
-        let newest = newest.map(|stat| stat.version).unwrap_or_default();
+        let least =
+            if let Sought::PutsAbove(least) = self.sought { least } else { Version::default() };
+        let newest = newest.map_or(least, |stat| stat.version);
         // A bound leaves out what the seat itself holds, so it counts only if `newest` includes that.
         let is_covered = |bound: fn(Unfinished) -> Option<Version>| {
             route.is_read_quorum(|seat| {
@@ -190,14 +197,21 @@ impl Search<'_> {
         };
         let is_fenced = self.began_in.is_some_and(|epoch| epoch < route.epoch);
         match self.sought {
-            Sought::Claim { hidden } => route
-                .seats()
-                .all(|seat| answers[seat].is_some() || Some(route.disks[seat].disk) == hidden),
-            Sought::Puts => {
+            Sought::Claim { .. } => all_answered,
+            Sought::Puts | Sought::PutsAbove(_) => {
                 is_covered(|answer| answer.elsewhere)
                     || (all_answered && (is_fenced || is_covered(|answer| answer.in_flight)))
             }
         }
+    }
+
+    fn has_heard_all(&self, route: &Route, answers: &Answers) -> bool {
+        let is_excused = |disk| match self.sought {
+            Sought::Puts => false,
+            Sought::PutsAbove(_) => !self.coordinator.node.peek_map().shows(route.partition, disk),
+            Sought::Claim { hidden } => Some(disk) == hidden,
+        };
+        route.seats().all(|seat| answers[seat].is_some() || is_excused(route.disks[seat].disk))
     }
 
     /// A claim's commit that is damaged cannot be read, and sorts below whatever replaces it. If it has
@@ -206,7 +220,11 @@ impl Search<'_> {
     fn newest(&self, route: &Route, answers: &Answers) -> Option<(Seat, Stat)> {
         let stats = answers.iter().enumerate().filter_map(|(seat, it)| Some((seat, (*it)?.stat?)));
         stats
-            .filter(|(_, stat)| self.sought == Sought::Puts || !stat.is_damaged())
+            .filter(|(_, stat)| match self.sought {
+                Sought::Puts => true,
+                Sought::PutsAbove(least) => stat.version > least && !stat.is_damaged(),
+                Sought::Claim { .. } => !stat.is_damaged(),
+            })
             .filter(|&(_, stat)| !route.is_read_quorum(|seat| is_lost_step(stat, answers[seat])))
             .max_by_key(|(_, stat)| (stat.version, !stat.is_damaged()))
     }

@@ -98,6 +98,8 @@ enum Phase {
     ReadKey,
     Accept(Claim),
     Confirm(Claim),
+    /// Looks for puts above the claim's write, which is about to be born in the ballot's epoch.
+    SeekAbove(Claim),
     Commit(Claim, Members),
     Withdraw,
     ConfirmWithdrawal,
@@ -196,8 +198,11 @@ impl World {
 
     /// The steps of a conditional write from its ballot on.
     fn propose(&mut self, at: usize, members: Members) -> Option<Phase> {
-        let Client { request, phase, ballot, ballots_taken, proposed, failed, .. } =
+        let Client { request, phase, ballot, ballots_taken, surfaced_in, proposed, failed } =
             self.clients[at];
+        let must_seek = surfaced_in < Some(ballot.0)
+            && !self.is_upgrading
+            && self.obeys(Rule::FailedPutsBeforeEachBirth);
         let is_fresh = ballot.0 == self.epoch || !self.obeys(Rule::FreshBallots);
         let is_outbid = self.promised > ballot.1 && self.obeys(Rule::ConfirmedClaims);
         Some(match (phase, members.count_ones()) {
@@ -233,10 +238,14 @@ impl World {
             }
             (Phase::Confirm(claim), 0) if !failed => match is_fresh && !is_outbid {
                 true if claim.is_done => self.succeed(at, claim),
+                true if must_seek && claim.write.step > 0 => Phase::SeekAbove(claim),
                 true => Phase::Commit(claim, 0),
                 false => Phase::TakeBallot,
             },
-            (Phase::Commit(..), 0) if !is_fresh && !failed => Phase::TakeBallot,
+            (Phase::SeekAbove(_) | Phase::Commit(..), 0) if !is_fresh && !failed => {
+                Phase::TakeBallot
+            }
+            (Phase::SeekAbove(claim), _) if is_fresh => self.seek_above(at, claim, members)?,
             (Phase::Commit(claim, flushed), 1) if is_fresh => {
                 let born =
                     if self.obeys(Rule::BornEpochs) { ballot.0 } else { claim.write.order.0 };
@@ -245,8 +254,7 @@ impl World {
                 self.store(members, Record { born, ..claim.write });
                 match flushed | members {
                     flushed if failed || flushed.count_ones() < 2 => Phase::Commit(claim, flushed),
-                    _ if claim.proposer == at => self.succeed(at, claim),
-                    _ => Phase::TakeBallot,
+                    _ => self.committed(at, claim),
                 }
             }
             (Phase::Withdraw, 0) if ballot.0 >= self.seal => {
@@ -269,6 +277,28 @@ impl World {
             }
             _ => return None,
         })
+    }
+
+    /// With no members, it ends the epoch.
+    fn seek_above(&mut self, at: usize, claim: Claim, members: Members) -> Option<Phase> {
+        let write = Record { born: self.clients[at].ballot.0, ..claim.write };
+        let newest = self.newest(members).max(Some(write));
+        let unseen = self.unfinished.filter(|&(record, _)| Some(record) > newest);
+        let in_flight = unseen.is_some_and(|(_, epoch)| epoch == self.epoch);
+        if members == 0 {
+            return in_flight.then(|| self.epoch += 1).map(|()| Phase::TakeBallot);
+        }
+        let voters_know = members.count_ones() == 2 && self.compared && unseen.is_none();
+        (voters_know || (members == self.shown() && !in_flight)).then_some(())?;
+        if newest == Some(write) {
+            return Some(Phase::Commit(claim, 0));
+        }
+        self.read(members);
+        Some(self.committed(at, claim))
+    }
+
+    fn committed(&mut self, at: usize, claim: Claim) -> Phase {
+        if claim.proposer == at { self.succeed(at, claim) } else { Phase::TakeBallot }
     }
 
     fn judge(&mut self, at: usize, claim: Claim, asked_all: bool, members: Members) -> Phase {

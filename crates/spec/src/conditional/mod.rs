@@ -22,6 +22,8 @@ pub struct Bounds {
     pub starts_present: bool,
     /// Whether that has a legal hold.
     pub starts_held: bool,
+    /// Whether claims are finished as by an earlier release, with no search for failed puts.
+    pub is_upgrading: bool,
     /// Each is made at most once, at any time, by a client of its own.
     pub requests: Vec<Request>,
     /// Each may happen once.
@@ -41,6 +43,7 @@ impl Bounds {
         Self {
             starts_present: true,
             starts_held: false,
+            is_upgrading: false,
             requests,
             faults,
             opening: Vec::new(),

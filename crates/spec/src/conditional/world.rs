@@ -123,6 +123,7 @@ pub struct World {
     pub(super) stuck: bool,
     faults: Vec<Fault>,
     omitted: Option<Rule>,
+    pub(super) is_upgrading: bool,
 }
 
 impl World {
@@ -151,21 +152,29 @@ impl World {
             stuck: false,
             faults: bounds.faults.clone(),
             omitted: bounds.omitted,
+            is_upgrading: bounds.is_upgrading,
         }
     }
 
     /// The requests so far are strictly linearizable, and any get that ran now would keep them so.
-    /// Nor would a disk that was left alone with an acknowledged write take that for a failed one.
+    /// Nor would a disk that was left alone with a write take that for a failed one, if it was acknowledged
+    /// or can be read.
     pub(super) fn keeps_promises(&self) -> bool {
         let mut pairs = PAIRS.into_iter().filter(|&pair| self.answer(pair));
-        let looks_failed = self.acknowledged.is_some_and(|it| self.has_passed_over(ALL, it));
+        let readable = self.newest(self.shown()).filter(|_| !self.is_upgrading);
+        let mut told = self.acknowledged.into_iter().chain(readable);
+        let looks_failed = told.any(|it| self.has_passed_over(ALL, it));
         !self.stuck
             && !looks_failed
             && pairs.all(|pair| self.register.allows(value_of(self.newest(pair))))
     }
 
+    pub(super) fn shown(&self) -> Members {
+        self.unvetted.map_or(ALL, |(member, _)| ALL & !member)
+    }
+
     fn answer(&self, members: Members) -> bool {
-        self.unvetted.is_none_or(|(member, _)| members & member == 0)
+        members & !self.shown() == 0
     }
 
     /// The restored member catches up, and keeps its write if that `may_stay`.

@@ -81,7 +81,7 @@ impl Registers {
         let mut retries = Retries::new(&self.node, self.node.config.quorum_timeout);
         loop {
             let mut surfaced = self.surface_without(passed_over, null, sought).await?;
-            let Surfaced { route, heard, other_versions, damaged } = &mut surfaced;
+            let Surfaced { route, heard, other_versions, damaged, .. } = &mut surfaced;
             if !route.versioning.has_versions() {
                 return Ok(surfaced);
             }

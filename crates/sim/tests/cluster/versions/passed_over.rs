@@ -222,10 +222,9 @@ fn a_failed_put_stays_hidden_if_it_is_handed_over_before_the_only_copy_of_the_cl
 }
 
 /// A claim's coordinator dies, and a put then fails with one copy. The claim is finished in a later epoch
-/// by one who does not look for failed puts, and only then is the put read.
+/// while that copy is away, if it can be, and only then is the put read.
 #[test]
-#[should_panic(expected = "all say: a put that was read is lost")]
-fn known_issue_a_put_that_was_read_looks_failed_if_a_dead_claim_was_finished_beside_it() {
+fn a_put_that_was_read_does_not_look_failed_for_a_dead_claim_beside_it() {
     holds_with(with_versions, async |stage| {
         let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
         let commit = format!("Commit {{ key: {:?}", stage.store_key(KEY)).leak();
@@ -241,8 +240,9 @@ fn known_issue_a_put_that_was_read_looks_failed_if_a_dead_claim_was_finished_bes
         drop((unsent, partial));
         until("the reader runs", || stage.machine(READER).host().is_some()).await?;
         stage.fence().await;
-        until("the claim is finished", || [B, C].iter().all(|&it| version_at(&stage, it) > old))
-            .await?;
+        let is_finished = || [B, C].iter().all(|&it| version_at(&stage, it) > old);
+        let finished = until("the claim is finished", is_finished);
+        futures::future::select(Box::pin(finished), Box::pin(sleep(ms(20_000)))).await;
         drop(away);
         sleep(ms(500)).await;
         let without_c = stage.cut(WRITER, [C]);
