@@ -21,6 +21,11 @@ impl Map {
         if raised_at <= self.ratified { level } else { previous }
     }
 
+    /// When the level was last raised, if this map has seen that.
+    pub fn level_raised_at(&self) -> crate::Epoch {
+        self.level.raised_at
+    }
+
     /// Fails unless the features of `level` may be used.
     pub fn require_level(&self, level: Level) -> Result<(), Refusal> {
         if level <= self.active_level() { Ok(()) } else { Err(Refusal::NeedsLevel(level)) }

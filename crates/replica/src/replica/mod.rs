@@ -74,6 +74,8 @@ pub struct Replica {
     scratch: tokio::sync::Mutex<()>,
     /// Many gets of one key may all ask for its read repair.
     copies: Turns,
+    /// Two disks may hand over one key, and what becomes of each write may depend on the other.
+    gifts: Turns,
     pub damage: damage::Damage,
     pub kept: Kept,
     gaps: gaps::Gaps,
@@ -110,6 +112,7 @@ impl Replica {
             scratch: Default::default(),
             background_opens: read::BackgroundOpens::default(),
             copies: Turns::default(),
+            gifts: Turns::default(),
             damage: damage::Damage::default(),
             kept: Kept::default(),
             gaps: gaps::Gaps::default(),

@@ -14,7 +14,7 @@ use tokio::sync::{Mutex, MutexGuard, Notify};
 use super::{Handler, Replica};
 use crate::cache::Role;
 use crate::counters::Event;
-use crate::entry::holds;
+use crate::entry::{displaces, holds, is_gathered};
 use crate::message::{Content, LeaseId, Refusal, Reply, Response, Source, Window, length};
 use crate::policy::Share;
 use crate::route::{Route, home_seat};
@@ -224,6 +224,24 @@ impl Handler<'_> {
     }
 
     pub(super) async fn take_over(&self, key: Key, version: Version, content: Content) -> Response {
+        let (route, map) = (self.admit(&key, Route::clone).await?, self.node.map());
+        let mut _turn = None;
+        if is_gathered(&map, &route, &key) {
+            _turn = Some(self.replica.gifts.wait_for(&key).await);
+            match self.stat(&key).await?.map(|it| it.version) {
+                Some(held) if displaces(&map, &route, held, version) => {
+                    return self.replica.gate.before_ack(&key).await.map(|()| Reply::Done);
+                }
+                Some(held) if displaces(&map, &route, version, held) => {
+                    tracing::warn!(path = "put-displaced", "a put of {key:?} had failed");
+                    self.replica.gate.before_write(&key, self.target.basis).await?;
+                    self.admit(&key, |_| self.replica.store.forget(key.clone(), held))
+                        .await?
+                        .await?;
+                }
+                _ => {}
+            }
+        }
         let new = match content {
             Content::Tombstone => None,
             Content::Object { attributes, .. } => Some(attributes),

@@ -197,6 +197,10 @@ async fn hand_over_from_two_forgotten_disks(stage: Stage, is_claim_first: bool) 
     let slow = stage.hold(if is_claim_first { of_the_put } else { of_the_claim }, [A, B, C], "");
     sleep(ms(5000)).await;
     drop(slow);
+    is_uncovered(&stage, claimed).await
+}
+
+async fn is_uncovered(stage: &Stage, claimed: Result<Option<Value>, Error>) -> Played {
     sleep(ms(5000)).await;
     stage.operate(READER, Operation::AcceptSurvivors).await.ok();
     stage.until_whole().await?;
@@ -275,9 +279,30 @@ fn with_no_versions_a_failed_put_is_dropped_if_it_is_handed_over_after_the_claim
 }
 
 #[test]
-#[should_panic(expected = "all say: a failed put covers a later conditional one")]
-fn known_issue_with_no_versions_a_failed_put_appears_if_it_is_handed_over_before_the_claim() {
-    holds_with(with_versions, async |stage| hand_over_from_two_forgotten_disks(stage, false).await);
+fn with_no_versions_a_failed_put_is_displaced_if_it_is_handed_over_before_the_claim() {
+    let scene = async |stage| hand_over_from_two_forgotten_disks(stage, false).await;
+    assert!(holds_with(with_versions, scene).get("put-displaced") > 0);
+}
+
+/// The put's disk has left, and returns when two members are blank and the third is away.
+#[test]
+fn a_failed_put_is_not_handed_over_behind_the_back_of_the_one_member_that_has_the_claim() {
+    holds_with(with_versions, async |stage| {
+        stage.add_newcomer().await?;
+        drop(stage.fail_put([B, C]).await);
+        let (leaver, away) = (stage.disk(A).id, stage.isolate(A));
+        stage.give_up(A).await?;
+        until("D has the seat", || !stage.holders(KEY).contains(&leaver)).await?;
+        let claimed = put_conditionally(&stage).await;
+        sleep(ms(500)).await;
+        let survivor = stage.isolate(B);
+        [C, D].into_iter().for_each(|it| stage.wipe(it));
+        sleep(ms(5000)).await;
+        drop(away);
+        sleep(ms(8000)).await;
+        drop(survivor);
+        is_uncovered(&stage, claimed).await
+    });
 }
 
 /// What `node` has flushed of `register`.

@@ -17,11 +17,12 @@ use cairn_map::{DiskId, Map, Presence, REPLICAS, Rule};
 use cairn_store::{Handle, Key, Stat, Version};
 use parking_lot::Mutex;
 
-use super::hand_over::{is_below, is_later_conditional};
+use super::hand_over::is_below;
 use super::pull::Pull;
 use super::{PAGE_ENTRIES, live_members};
 use crate::coordinator::tally::Tally;
 use crate::coordinator::versions::shows_a_claim;
+use crate::entry::{buries, is_later_conditional};
 use crate::key::{self, Kind};
 use crate::message::{Op, Refusal};
 use crate::retry::Retries;
@@ -82,16 +83,6 @@ struct PassedOver {
     version: Version,
     /// Whether the claim has written to the same register.
     is_buried: bool,
-}
-
-/// Whether `theirs` is a conditional write that found `ours` absent, which sorts above it.
-///
-/// One that was finished in a doubt shows that only of a younger write. The members may have lost an
-/// older one, and it was born anew without a look at that.
-pub fn buries(route: &Route, theirs: Version, ours: Version) -> bool {
-    let is_across = |doubt: u64| ours.born_in() < doubt && doubt <= theirs.born_in();
-    is_later_conditional(theirs, ours)
-        && route.doubt.is_none_or(|doubt| doubt.0 < u64::MAX && !is_across(doubt.0))
 }
 
 /// The members that may have a failed put of `key` which no claim has settled.

@@ -5,7 +5,7 @@ use cairn_store::{Stat, Version};
 
 use super::QUORUM;
 use super::settle::Fate;
-use crate::entry::holds;
+use crate::entry::{holds, is_later_conditional};
 
 /// What the disk is to the partition of an entry.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -191,11 +191,6 @@ pub fn is_below(version: Version, floor: Epoch) -> bool {
 /// no copy on its way.
 pub(super) fn may_be_made_void(theirs: Stat, version: Version) -> bool {
     theirs.is_damaged() && theirs.version.is_same_write(version)
-}
-
-/// A conditional write sorts next to the version that it replaced, and so may sort below `earlier`.
-pub fn is_later_conditional(version: Version, earlier: Version) -> bool {
-    version < earlier && version.step > 0 && version.born_in() > earlier.born_in()
 }
 
 #[cfg(test)]

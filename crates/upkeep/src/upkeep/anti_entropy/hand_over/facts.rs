@@ -7,10 +7,10 @@ use cairn_map::{Change, DiskId, Epoch, Map, Partition, PartitionId, Presence, RE
 use cairn_store::{Key, Stat, Version};
 use futures::future::join_all;
 
-use super::decision::{Bucket, Role, Standing, holders, is_below, is_later_conditional};
+use super::decision::{Bucket, Role, Standing, holders, is_below};
 use super::{Entry, HandOver, QUORUM};
 use crate::coordinator::Veto;
-use crate::entry::counts;
+use crate::entry::{counts, is_later_conditional};
 use crate::floors::{dispute_notice, may_be_below_forgotten_floor};
 use crate::key::{self, Kind};
 use crate::message::{Answer, Question, Refusal};

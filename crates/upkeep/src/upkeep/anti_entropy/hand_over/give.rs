@@ -4,18 +4,18 @@ use bytes::Bytes;
 use cairn_store::{Key, Stat, Version};
 use futures::future::join_all;
 
-use super::decision::{is_later_conditional, may_be_made_void};
-use super::facts::{members_listing, needs_claim};
+use super::decision::{is_below, may_be_made_void};
+use super::facts::{live_members, members_listing, needs_claim};
 use super::gaps::Absentees;
 use super::{HandOver, QUORUM};
 use crate::counters::Event;
-use crate::entry::holds;
+use crate::entry::{buries, holds, is_gathered, is_later_conditional};
 use crate::key::{self, Kind};
 use crate::message::{Content, LeaseId, Op, Refusal, Reply, Source};
 use crate::pieces::is_same_value;
 use crate::retry::Verdict;
 use crate::route::{Route, Seat};
-use crate::upkeep::anti_entropy::passed_over::{Copier, buries};
+use crate::upkeep::anti_entropy::passed_over::Copier;
 
 /// What came of offering a write to the members.
 #[derive(Clone, Copy, PartialEq)]
@@ -61,6 +61,18 @@ impl HandOver<'_> {
             && !route.is_read_quorum(|it| answered.contains(&it))
         {
             return Err(Refusal::Unreachable);
+        }
+        // One that is away may have that conditional write, and none gets its vote back without it.
+        let map = self.host.node.map();
+        let is_heard = |disk| route.seat_of(disk).is_some_and(|seat| answered.contains(&seat));
+        let is_unheard = |disk| map.shows(route.partition, disk) && !is_heard(disk);
+        if is_lacked
+            && is_gathered(&map, route, key)
+            && !is_below(ours.version, route.floor)
+            && !self.is_in(route.partition)
+            && live_members(&map, route.partition).into_iter().any(is_unheard)
+        {
+            return Err(refusal_of(&outcomes));
         }
         let is_given_up = is_given_up
             || (is_lacked && self.seems_passed_over(route, &answered, key, ours).await?);

@@ -33,7 +33,7 @@ use cairn_store::{Handle, Key, Stat};
 use futures::future::join_all;
 
 use self::decision::Glance;
-pub(super) use self::decision::{is_below, is_later_conditional};
+pub(super) use self::decision::is_below;
 pub(in crate::upkeep) use self::facts::{is_there, live_members};
 use self::settle::Fate;
 use self::silent::Silent;
@@ -103,6 +103,7 @@ impl<'a> HandOver<'a> {
     pub async fn release(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
         let partition = |key: &Key| key::partition(self.map, key);
         entries.retain(|(key, _)| partition(key).is_some_and(|id| !self.unfinished.contains(&id)));
+        let conditional = self.gathered_conditional_writes(&entries);
         let theirs = self.look_up(&entries).await;
         let (mut released, mut unsure) = (Vec::new(), Vec::new());
         for (entry, theirs) in entries.into_iter().zip(theirs) {
@@ -145,6 +146,7 @@ impl<'a> HandOver<'a> {
             }
         }
         Box::pin(self.dispute_what_covers_claims(&mut released)).await;
+        Box::pin(self.displace_failed_puts(conditional, &mut released)).await;
         released
     }
 }

@@ -9,12 +9,12 @@ use super::facts::{is_there, live_members, members_listing, needs_claim};
 use super::gaps::Absentees;
 use super::give::Offer;
 use super::{Entry, HandOver, QUORUM};
+use crate::entry::buries;
 use crate::floors::{dispute_notice, piece_of};
 use crate::key;
 use crate::message::Refusal;
 use crate::retry::Retries;
 use crate::route::{Route, Seat};
-use crate::upkeep::anti_entropy::passed_over::buries;
 
 /// What becomes of an entry, once the members have been given what they lack of it.
 #[derive(Debug, Clone, Copy, PartialEq)]
