@@ -474,3 +474,24 @@ fn only_a_flash_area_that_was_emptied_gives_its_file_to_the_next() {
         assert_eq!(first, if is_emptied { zeros } else { filled(1) });
     }
 }
+
+#[test]
+fn a_disk_that_finds_its_log_after_a_crash_keeps_no_spare_beside_it() {
+    let scratch = Scratch::with_flash(&PLAIN);
+    let (disk, folder) = (&scratch.disk, scratch.path.parent().unwrap());
+    let spares = || {
+        let names = folder.read_dir().unwrap().map(|it| it.unwrap().file_name());
+        names.filter(|it| it.to_string_lossy().starts_with("spare-")).count()
+    };
+    disk.tend_flash(FLASH_BYTES).unwrap();
+    assert_eq!(spares(), 1, "the takeover has yet to use it");
+    scratch.run(write(FLASH + 1, 1)).unwrap();
+    // As a new process does, before recovery has read the superblock.
+    disk.release_flash(false);
+    disk.tend_flash(FLASH_BYTES).unwrap();
+    assert_eq!(spares(), 1);
+    disk.name_flash(1, FLASH_BYTES);
+    assert_eq!(scratch.run(read(FLASH + 1)).unwrap(), filled(1));
+    disk.tend_flash(FLASH_BYTES).unwrap();
+    assert_eq!((spares(), disk.is_flash_fit()), (0, Some(true)));
+}

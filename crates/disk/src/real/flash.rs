@@ -138,8 +138,13 @@ impl Flash {
         let View { name, spare_bytes, .. } = *area.view.lock();
         let last = found.clone().and_then(|(name, file)| Some((name, file?)));
         if let Some(name) = name {
+            let last = last.filter(|it| it.0 == name);
+            // A spare was made before recovery named this area. A takeover has no file until it has used it.
+            if last.is_some() && area.give_up_spare(name) {
+                fs::remove_file(&area.spare).ok();
+            }
             drop(found);
-            let is_outdated = last.filter(|it| it.0 == name).is_some_and(|(_, it)| {
+            let is_outdated = last.is_some_and(|(_, it)| {
                 !it.file.is_in_place() || size_of_file(&area.path_of(name)) != wanted_bytes
             });
             let mut view = area.view.lock();
@@ -164,6 +169,12 @@ impl Flash {
 }
 
 impl Area {
+    /// Whether it did, which it does only while the area has this `name`.
+    fn give_up_spare(&self, name: Name) -> bool {
+        let mut view = self.view.lock();
+        (view.name == Some(name)).then(|| view.spare_bytes = 0).is_some()
+    }
+
     fn path_of(&self, name: Name) -> PathBuf {
         self.folder.join(format!("log-{:032x}", name.identity))
     }

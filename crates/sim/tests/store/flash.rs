@@ -225,6 +225,57 @@ fn a_platter_that_has_gone_back_alone_does_not_replay_a_later_log() {
 }
 
 #[test]
+#[should_panic(expected = "it lacks bytes, and does not know")]
+fn known_issue_a_platter_that_goes_back_by_less_than_a_checkpoint_is_not_noticed() {
+    let bodies = Bodies { placement: Placement::Apart, above_bytes: 2_000, ..Bodies::default() };
+    let config = Config { bodies, may_lose_flash: true, ..Config::default() };
+    let mut disk = Fixture::with(Geometry::tiny(64), config, 0).and_flash(7);
+    let platter = disk.rig.disk().snapshot();
+    disk.put_many(0..3);
+    disk.rig.crash(Crash::Power);
+    let flash = disk.rig.disk().snapshot();
+    disk.rig.disk().roll_back(platter);
+    let has_gone_back = disk.restart_with_flash(&flash).unwrap().gone_back;
+    let passes_for_whole = disk.stat(0).unwrap().is_some_and(|it| !it.is_damaged());
+    let knows = has_gone_back || !passes_for_whole;
+    assert!(knows || disk.get(0) == Ok(Some(body(0, 3_000))), "it lacks bytes, and does not know");
+}
+
+#[test]
+#[should_panic(expected = "bytes that were on the platter are gone")]
+fn known_issue_a_change_of_tags_leaves_an_old_object_to_the_flash() {
+    let mut disk = Fixture::with_flash(7);
+    disk.put_many(0..1);
+    disk.idle_for(45);
+    let (attributes, metadata) = (Attributes::default(), "new tags".into());
+    let header = Header { key: key(0), version: version(2), attributes, metadata };
+    disk.wait(disk.store.link_when_full(header, vec![(key(0), version(1))])).unwrap();
+    disk.checkpoint();
+    disk.lose_flash();
+    assert!(disk.get(0) == Ok(Some(body(0, 3_000))), "bytes that were on the platter are gone");
+}
+
+/// Its node may crash before it has noted that the disk is old.
+#[test]
+fn a_disk_that_lacks_a_noted_flush_does_not_make_up_for_it_by_itself() {
+    let mut disk = Fixture::with_flash(7);
+    // What waits to be moved to the platter gives each opening work to do.
+    disk.rig.hold_back(|io| io.activity == Activity::Gc);
+    disk.put_many(0..20);
+    let noted = disk.store.stats().flush_count + 1;
+    disk.rig.crash(Crash::Power);
+    disk.rig.release();
+    disk.config.noted_flush_counts.insert(disk.opened.label, noted);
+    for _ in 0..3 {
+        assert!(disk.restart(Crash::Power).unwrap().flush_count < noted);
+        disk.expect_many(0..20);
+        disk.settle();
+    }
+    disk.idle_for(45);
+    assert_eq!(disk.store.stats().flash.live_bytes, 0);
+}
+
+#[test]
 fn three_copies_of_the_label_may_rot_and_a_log_with_a_hole_costs_only_the_flash() {
     let mut disk = Fixture::with_flash(7);
     disk.put_many(0..3);

@@ -122,6 +122,7 @@ impl Store {
             self.finish(kind, None);
             return Outcome::Now(Err(error));
         }
+        self.awaits_its_node &= matches!(kind, Kind::Read | Kind::Browse);
         let outcome = self.start(kind, attempt);
         if !matches!((kind, &outcome), (Kind::Read | Kind::Browse, Outcome::Now(_))) {
             self.advance();
@@ -204,6 +205,7 @@ impl Store {
             return Outcome::Now(Err(error));
         }
         let (reply, outcome) = Outcome::later();
+        self.awaits_its_node = false;
         start(self, reply);
         self.advance();
         outcome
