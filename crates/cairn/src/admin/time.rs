@@ -41,8 +41,16 @@ async fn read(daemon: &Daemon) -> Result<Times> {
 /// Gives what to tell the operator.
 pub(super) async fn accept(host: &Host, seen_ms: Option<u64>) -> Result<String> {
     let is_told_to_all = host.node().map().active_level() >= Level::FOURTH;
+    let withheld = || host.node().time_count().withheld.map(|it| (it.until_ms, it.by_ms));
+    let before = withheld();
     host.operate(Operation::AcceptTime { seen_ms }).await?;
     Ok(match is_told_to_all {
+        true if withheld() > before => format!(
+            "The cluster now counts the time from what its clocks show. They may have stood still in \
+            an earlier outage, so expiry and locks stay late by up to {} minutes for what has been \
+            written since that.",
+            withheld().map_or(0, |(_, by_ms)| by_ms.div_ceil(60_000))
+        ),
         true => "The cluster now counts the time from what its clocks show.".into(),
         false => {
             "This node now counts the time from what the clocks show. Until `raise-level`, run \

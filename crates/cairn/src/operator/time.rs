@@ -28,8 +28,8 @@ fn warning(&Times { clocks_ms, count_ms }: &Times) -> String {
         }
         _ => {
             "Whatever is due by the clocks then expires, and its retention ends. That cannot be \
-             undone. It includes what was written while most clocks were behind the true time, and \
-             so is younger than its date."
+             undone. It may include what was written while most clocks were behind the true time, as \
+             after a pause of the machines, and so is younger than its date."
         }
     };
     format!(

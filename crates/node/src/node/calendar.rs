@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::clock::{CLOCKS, ClusterTime, MANY_CLOCKS, MAX_LEAD_MS};
-use crate::message::{Reply, Request, TimeCount};
+use crate::message::{Reply, Request, TimeCount, Withheld};
 use crate::{Config, Error, Instant, Node, OperationError};
 
 /// A count that is this close to the clocks has nothing to learn from other nodes.
@@ -33,17 +33,22 @@ const CENSUS_LASTS_FOR_EACH_NODE: Duration = Duration::from_millis(100);
 pub struct TrustedTime {
     now_ms: u64,
     day: Day,
+    withheld: Option<Withheld>,
 }
 
 impl TrustedTime {
-    /// `time_ms` counts from 1970.
-    pub fn has_reached(self, time_ms: u64) -> bool {
-        time_ms <= self.now_ms
+    /// Whether `time_ms`, which counts from 1970, has come for what has the date `date_ms`.
+    pub fn has_reached(self, time_ms: u64, date_ms: u64) -> bool {
+        time_ms <= self.for_date_ms(date_ms)
+    }
+
+    fn for_date_ms(self, date_ms: u64) -> u64 {
+        self.now_ms.saturating_sub(self.withheld.map_or(0, |it| it.error_ms(date_ms)))
     }
 
     /// The least age of what has this date.
     pub fn age_of(self, date_ms: u64) -> Duration {
-        Duration::from_millis(self.now_ms.saturating_sub(date_ms))
+        Duration::from_millis(self.for_date_ms(date_ms).saturating_sub(date_ms))
     }
 
     /// The [agreed](Node::agreed_day) length of a lifecycle rule's day.
@@ -111,7 +116,7 @@ impl Node {
         } else {
             shown_ms.min(self.sure_time_ms(shown).await?)
         };
-        Ok(TrustedTime { now_ms, day })
+        Ok(TrustedTime { now_ms, day, withheld: self.time_count().withheld })
     }
 
     /// What most nodes have counted. This node alone may have run on while they were paused, and they
@@ -217,13 +222,16 @@ impl Node {
     /// Moves the count to what most clocks show, unless that is far from what the operator has `seen_ms`.
     /// Below [`Level::FOURTH`] no other node can be told.
     pub async fn accept_time(self: &Arc<Self>, seen_ms: Option<u64>) -> Result<(), OperationError> {
-        let told = self.tell_every_node(None).await?.into_iter();
+        let (told, asked) = (self.tell_every_node(None).await?, self.now());
         let (time_ms, at) = (self.time_to_accept().await?, self.now());
         if seen_ms.is_some_and(|it| it.abs_diff(time_ms) > MAX_LEAD_MS) {
             return Err(OperationError::TimeHasChanged);
         }
-        let last = told.map(|it| it.acceptance).fold(self.time_count().acceptance, u64::max);
-        let accepted = TimeCount { acceptance: last.saturating_add(1), ..TimeCount::at(time_ms) };
+        let told = Vec::from_iter(told.into_iter().map(|it| it.after(at - asked)));
+        let (mut known, nodes) = (self.time_count(), told.len() + 1);
+        known.learn(&told, nodes, time_ms);
+        let sure_ms = known.reached_by_most(&told, nodes);
+        let accepted = TimeCount { sure_ms, ..known }.accepting(time_ms);
         tracing::warn!(path = "time-accepted", "an operator has accepted the clocks' time");
         self.take_time_count(accepted.after(self.now() - at));
         self.tell_every_node(Some(self.time_count())).await.map(drop)
@@ -265,7 +273,11 @@ impl Node {
             Reading { time, at, has_heard_a_count: others.iter().any(|it| it.sure_ms.is_some()) };
         let last = self.calendar.last.lock().replace(reading);
         let shown = time.after(self.now() - at);
+        // Below that level no node says whether it has kept running.
+        let were_most_off = self.may_send(&Request::TimeCount(None))
+            && others.iter().filter(|it| it.is_current).count() <= nodes / 2;
         self.change_count(|count| {
+            let before = *count;
             count.learn(&others, nodes, shown.latest_ms);
             if count.sure_ms.is_none() && self.calendar.may_begin.load(Relaxed) {
                 *count = TimeCount::at(shown.earliest_ms);
@@ -277,6 +289,11 @@ impl Node {
                     count.dating_ms = count.dating_ms.max(shown.earliest_ms);
                     count.is_current = true;
                 }
+            }
+            let is_new = before.sure_ms.is_none() && count.sure_ms.is_some();
+            if were_most_off && count.is_current && !before.is_current && !is_new {
+                count.note_restart();
+                self.calendar.moved.notify_one();
             }
         });
         Ok(reading)

@@ -241,7 +241,7 @@ impl Maintenance {
         let (node, guard, record) = (self.node.clone(), self.guard.clone(), key.clone());
         // It is asked again under the ballot, as the bucket's rules may have changed by then.
         let due = Sender::new(move || match lifecycle_end_ms(&node, &record, made_ms, day) {
-            Some(end_ms) => now.has_reached(end_ms) && !guard.must_confirm_catalog(),
+            Some(end_ms) => now.has_reached(end_ms, made_ms) && !guard.must_confirm_catalog(),
             None => is_too_old && !rebuild.may_have_cost_a_rule(&node, &guard, &record),
         });
         let was_rebuilt = self.node.peek_map().rebuilt_at().0 > 0;

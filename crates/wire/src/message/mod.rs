@@ -27,7 +27,7 @@ pub use self::lease::Lease;
 pub use self::op::{Content, EntryFor, Folding, LeaseId, Op, Opener, Reservation, Scan, Source};
 pub use self::reply::{Contents, Page, Refusal, Reply, Response, Room, Unfinished, Verdicts};
 pub use self::report::{DiskReport, NodeReport, ProcessId, Release, Trust};
-pub use self::time::TimeCount;
+pub use self::time::{Restart, TimeCount, Withheld};
 pub use self::upkeep::OperationError;
 pub use self::upkeep::{Absence, Answer, Held, Knowledge, Listing, Question, Roster, Stretch};
 pub use self::usage::{Assignment, UsageQuery, UsageSums};
@@ -87,7 +87,6 @@ impl Call {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "the large one is the usual one")]
 pub enum Request {
     /// For the replica on one disk.
     Replica(Target, Op),

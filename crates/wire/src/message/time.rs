@@ -23,12 +23,69 @@ pub struct TimeCount {
     pub dating_ms: u64,
     /// Whether `dating_ms` has the last outage in it.
     pub is_current: bool,
+    /// The first outage of most nodes since the last acceptance.
+    pub restart: Option<Restart>,
+    /// What earlier acceptances have not aged.
+    pub withheld: Option<Withheld>,
+}
+
+/// The end of an outage in which the clocks may have stood still. If they leap later, that may be time
+/// which had passed before anything since was written.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Restart {
+    /// No date since is earlier.
+    pub since_ms: u64,
+    /// How far the clocks were then ahead of the sure time. The dates since have that much in them.
+    pub lag_ms: u64,
+}
+
+/// What has a date from `since_ms` on may have been written up to `by_ms` later, but not after `until_ms`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Withheld {
+    pub since_ms: u64,
+    pub until_ms: u64,
+    pub by_ms: u64,
+}
+
+impl Withheld {
+    /// By how much `date_ms` may be too early.
+    pub fn error_ms(self, date_ms: u64) -> u64 {
+        match date_ms >= self.since_ms {
+            true => self.by_ms.min(self.until_ms.saturating_sub(date_ms)),
+            false => 0,
+        }
+    }
 }
 
 impl TimeCount {
     /// One that begins at this time.
     pub fn at(time_ms: u64) -> Self {
-        Self { acceptance: 0, sure_ms: Some(time_ms), dating_ms: time_ms, is_current: true }
+        Self { sure_ms: Some(time_ms), dating_ms: time_ms, is_current: true, ..Self::default() }
+    }
+
+    /// Most nodes have been off, and the dating time has just taken in that outage.
+    pub fn note_restart(&mut self) {
+        let lag_ms = self.sure_ms.map_or(0, |it| self.dating_ms.saturating_sub(it));
+        let since_ms = self.dating_ms.saturating_sub(MAX_LEAD_MS);
+        self.restart.get_or_insert(Restart { since_ms, lag_ms });
+    }
+
+    /// The count that follows this one when an operator accepts `time_ms`. A leap since the [`Restart`]
+    /// ages nothing that has been written since.
+    #[must_use]
+    pub fn accepting(self, time_ms: u64) -> Self {
+        let leap = self.restart.map(|Restart { since_ms, lag_ms }| {
+            let shown_ms = self.sure_ms.map_or(since_ms, |it| it.saturating_add(lag_ms));
+            Withheld { since_ms, until_ms: time_ms, by_ms: time_ms.saturating_sub(shown_ms) }
+        });
+        let earlier = self.withheld.map(|it| Withheld { until_ms: it.until_ms.min(time_ms), ..it });
+        let both = earlier.into_iter().chain(leap.filter(|it| it.by_ms > MAX_LEAD_MS));
+        let withheld = both.reduce(|earlier, leap| Withheld {
+            since_ms: earlier.since_ms.min(leap.since_ms),
+            by_ms: earlier.by_ms.max(leap.by_ms),
+            ..leap
+        });
+        Self { acceptance: self.acceptance.saturating_add(1), withheld, ..Self::at(time_ms) }
     }
 
     /// What it shows so much later.
@@ -65,7 +122,12 @@ impl TimeCount {
         };
         // A node with no count of its own goes by those that it hears.
         let nodes = if self.sure_ms.is_some() { nodes } else { others.len() + 1 };
+        let own = *self;
         self.sure_ms = self.sure_ms.max(self.reached_by_most(others, nodes));
+        // A new node cannot tell its first start from a restart.
+        let has_a_say = |it: &&Self| it.sure_ms.is_some() == self.sure_ms.is_some();
+        self.restart = peers().chain([&own]).filter(has_a_say).filter_map(|it| it.restart).min();
+        self.withheld = self.withheld.or(peers().find_map(|it| it.withheld));
         let dating_ms = witnessed(peers().map(|it| it.dating_ms).collect());
         self.dating_ms = self.dating_ms.max(dating_ms.max(self.sure_ms).unwrap_or(0));
         self.is_current |= peers().any(|it| it.is_current);
@@ -161,6 +223,32 @@ mod tests {
         assert_eq!(counted.reached_by_most(&[counted, new, new, new], 5), Some(NOW_MS));
         new.learn(&[counted, new], 9, NOW_MS);
         assert_eq!(new, counted);
+    }
+
+    #[test]
+    fn an_acceptance_withholds_only_a_leap_since_the_restart_and_only_from_dates_since() {
+        let mut count = TimeCount { dating_ms: NOW_MS + HOUR_MS, ..TimeCount::at(NOW_MS) };
+        count.note_restart();
+        assert_eq!(count.accepting(NOW_MS + HOUR_MS).withheld, None);
+        let accepted = count.after(60 * MINUTE).accepting(NOW_MS + 7 * HOUR_MS);
+        let errors = |count: TimeCount| {
+            [0, 1, 3, 7].map(|it| count.withheld.unwrap().error_ms(NOW_MS + it * HOUR_MS) / HOUR_MS)
+        };
+        assert_eq!(errors(accepted), [0, 5, 4, 0]);
+        assert_eq!(errors(accepted.accepting(NOW_MS + 9 * HOUR_MS)), [0, 5, 4, 0]);
+        assert_eq!(errors(accepted.accepting(NOW_MS + 4 * HOUR_MS)), [0, 3, 1, 0]);
+        let mut late = TimeCount::at(NOW_MS);
+        late.learn(&[accepted; 2], 3, NOW_MS + 7 * HOUR_MS);
+        assert_eq!(late, accepted);
+    }
+
+    #[test]
+    fn the_first_start_of_a_new_node_is_no_restart() {
+        let (mut counted, mut new) = (TimeCount::at(NOW_MS), TimeCount::default());
+        new.note_restart();
+        counted.learn(&[new, counted], 3, NOW_MS);
+        new.learn(&[counted, counted], 3, NOW_MS);
+        assert_eq!([counted.restart, new.restart], [None; 2]);
     }
 
     #[test]

@@ -129,7 +129,9 @@ impl Coordinator {
         noted_ms: Option<u64>,
     ) -> Result<usize, Error> {
         // This only saves a claim on each day for which a name's versions are overdue and locked.
-        let is_locked = |it: &ObjectInfo| it.lock().binds_unless(|end_ms| now.has_reached(end_ms));
+        let is_locked = |it: &ObjectInfo| {
+            it.lock().binds_unless(|end_ms| now.has_reached(end_ms, it.attributes.modified_ms))
+        };
         if !old.versions.is_empty() && old.versions.iter().all(is_locked) {
             return Ok(0);
         }
@@ -210,7 +212,8 @@ impl Coordinator {
         noted_ms: Option<u64>,
         now: TrustedTime,
     ) -> Result<bool, Error> {
-        let is_long_ago = |since_ms| now.has_reached(now.day().midnight_after(since_ms, old.days));
+        let is_long_ago =
+            |since_ms| now.has_reached(now.day().midnight_after(since_ms, old.days), since_ms);
         if old.noted_for.is_some() {
             return Ok(noted_ms.is_some_and(is_long_ago));
         }

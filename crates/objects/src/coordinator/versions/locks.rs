@@ -74,7 +74,7 @@ impl Coordinator {
             LockChange::LegalHold(is_on) => lock.legal_hold = Some(is_on),
             LockChange::Retention(new, bypass) => {
                 let weakened = lock.retention.filter(|&old| !new.is_some_and(|it| it.extends(old)));
-                self.require_ended(weakened, bypass).await?;
+                self.require_ended(weakened, info.attributes.modified_ms, bypass).await?;
                 lock.retention = new;
             }
         }
@@ -96,7 +96,8 @@ impl Coordinator {
         bypass: Bypass,
     ) -> Result<(), Error> {
         let lock = found.map(|it| it.lock()).unwrap_or_default();
-        self.require_ended(lock.retention, bypass).await?;
+        let date_ms = found.map_or(0, |it| it.attributes.modified_ms);
+        self.require_ended(lock.retention, date_ms, bypass).await?;
         match lock.legal_hold {
             Some(true) if !bypass.legal_hold => Err(Error::Locked(Protection::LegalHold)),
             _ => Ok(()),
@@ -106,12 +107,13 @@ impl Coordinator {
     async fn require_ended(
         &self,
         retention: Option<Retention>,
+        date_ms: u64,
         bypass: Bypass,
     ) -> Result<(), Error> {
         let binds = |it: &Retention| it.mode == RetentionMode::Compliance || !bypass.governance;
         let Some(retention) = retention.filter(binds) else { return Ok(()) };
         let has_ended = match Box::pin(self.node.trusted_time()).await {
-            Ok(now) => now.has_reached(retention.until_ms),
+            Ok(now) => now.has_reached(retention.until_ms, date_ms),
             // To say that it lasts takes no other node's word.
             Err(_) if self.node.time_count().sure_ms < Some(retention.until_ms) => false,
             Err(error) => return Err(error),

@@ -195,7 +195,8 @@ impl<'a> Search<'a> {
         covered_ms: u64,
     ) -> Option<Arc<LifecycleRule>> {
         let (since_ms, day) = (covered_ms.max(version.attributes.modified_ms), self.now.day());
-        self.rule_for(name, version, |it| it.noncurrent_due_ms(since_ms, name.kept, day)).await
+        self.rule_for(name, version, since_ms, |it| it.noncurrent_due_ms(since_ms, name.kept, day))
+            .await
     }
 
     /// Comes after the name's other versions.
@@ -206,7 +207,7 @@ impl<'a> Search<'a> {
             true => it.lone_marker_due_ms(made_ms, day),
             false => it.object_due_ms(made_ms, day),
         };
-        let is_due = self.rule_for(&name, &current, due_ms).await.is_some();
+        let is_due = self.rule_for(&name, &current, made_ms, due_ms).await.is_some();
         name.old.with_marker = is_due && current.is_marker() && name.old.beneath == current;
         self.propose_old(&mut name, current);
         if is_due && !current.is_marker() {
@@ -234,12 +235,13 @@ impl<'a> Search<'a> {
         &mut self,
         name: &Name,
         version: &ObjectInfo,
+        since_ms: u64,
         due_ms: impl Fn(&LifecycleRule) -> Option<u64>,
     ) -> Option<Arc<LifecycleRule>> {
         let now = self.now;
         let is_due = |it: &LifecycleRule| {
             it.filter.admits_size(version.content_bytes())
-                && due_ms(it).is_some_and(|it| now.has_reached(it))
+                && due_ms(it).is_some_and(|it| now.has_reached(it, since_ms))
         };
         let first = name.rules.iter().find(|it| is_due(it))?;
         if first.filter.tags.is_empty() {

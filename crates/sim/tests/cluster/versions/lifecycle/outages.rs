@@ -115,32 +115,64 @@ fn two_clocks_that_stood_still_in_an_outage_date_nothing() {
     }
 }
 
+/// The clocks stand still in a week's outage. They are put right while the nodes run, or in another outage.
 #[test]
-#[should_panic(
-    expected = "all say: the cluster went back on its word: a locked version is destroyed"
-)]
-fn known_issue_accepting_the_time_ages_what_was_written_while_all_clocks_had_stood_still() {
+fn accepting_the_time_does_not_age_what_was_written_while_all_clocks_had_stood_still() {
+    for is_second_outage in [false, true] {
+        let scene = async move |stage: Stage| {
+            stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+            be_off_for(&stage, 0).await?;
+            let kept = stage.add().await;
+            stage.client(WRITER).put("other", 200).await.expect("all is well");
+            match is_second_outage {
+                true => be_off_for(&stage, WEEK_MS).await?,
+                false => set_all_clocks(&stage, WEEK_MS),
+            }
+            accept_time(&stage).await;
+            stage.set_rules([current_after(1000)]).await;
+            be_off_for(&stage, WEEK_MS).await?;
+            sleep(LONG_DAY * 2).await;
+            is_still_locked(&stage, KEY, kept.id).await?;
+            is_kept("an object", matches!(stage.client(READER).get("other").await, Ok(Some(_))))?;
+            set_all_clocks(&stage, WEEK_MS + 25 * HOUR_MS);
+            accept_time(&stage).await;
+            demand(stage.client(WRITER).delete_version(KEY, kept.id).await, Ok(()))
+        };
+        holds_with(with_long_days, enabled(scene));
+    }
+}
+
+/// One node runs on, so the others learn a count from it when they return.
+#[test]
+fn nor_if_one_node_ran_on_through_the_outage() {
     let scene = async |stage: Stage| {
         stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
-        be_off_for(&stage, 0).await?;
+        sleep(ms(2000)).await;
+        let off = [A, B, C, WRITER];
+        off.iter().for_each(|&it| stage.machine(it).crash(Crash::Power));
+        stage.set_wall_error_ms(READER, WEEK_MS);
+        let host = stage.machine(READER).host().expect("it runs");
+        host.node().take_time_count(host.node().time_count().after(ms(WEEK_MS as u64)));
+        start_with(&stage, &off, 0);
+        stage.until_whole().await?;
         let kept = stage.add().await;
         set_all_clocks(&stage, WEEK_MS);
-        is_still_locked(&stage, KEY, kept.id).await.expect("nobody has accepted that");
-        accept_time(&stage).await;
+        let accept = cairn_cluster::Operation::AcceptTime { seen_ms: None };
+        stage.operate(READER, accept).await.expect("most nodes answer");
         is_still_locked(&stage, KEY, kept.id).await
     };
     holds_with(with_long_days, enabled(scene));
 }
 
-/// Nothing tells this from a put and then a week's outage, after which the lock must end.
+/// All machines were paused for a week before the put, with both their clocks, and so nothing happens here.
+/// The clocks are put right in a short outage.
 #[test]
 #[should_panic(
     expected = "all say: the cluster went back on its word: a locked version is destroyed"
 )]
-fn known_issue_accepting_the_time_ages_it_if_the_clocks_are_put_right_in_a_second_outage() {
+fn known_issue_accepting_the_time_ages_what_was_written_after_a_pause_of_all_machines() {
     let scene = async |stage: Stage| {
         stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
-        be_off_for(&stage, 0).await?;
         let kept = stage.add().await;
         be_off_for(&stage, WEEK_MS).await?;
         is_still_locked(&stage, KEY, kept.id).await.expect("nobody has accepted that");
