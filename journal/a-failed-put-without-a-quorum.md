@@ -78,4 +78,4 @@ As there, a put that was sent again after the conditional write, acknowledged, a
 **The oracle** changed in two places. `DisputedFailedPut` now covers a doubt too, and an acknowledged version that at most one member had at the time. And a member's version may go back from a write that a later conditional one
 has passed over, after a restore or a rebuild. The check of last copies still judges that drop. `crates/spec` models neither a doubt nor a rebuild beside conditional writes.
 
-With no versions, a put [is still missed](bugs/a-failed-put-comes-before-the-claim.md) if a disk that has left hands it over while the only copies of the claim are on other disks that have left, and those hand over later.
+That still missed a put [that is handed over before the claim](bugs/a-failed-put-comes-before-the-claim.md), which is now displaced.

@@ -36,10 +36,10 @@ A wrong guess: with two clocks in reach, the count seemed enough to overrule the
 
 The finale used to rely on a leap being believed after 2 s. It now has an operator who, when a node warns, sets the clocks and accepts them. A quarter of the jumps of a clock are followed by `accept-time`, right or not.
 
-## What is left
+## Clocks that stood still in an outage
 
-If most clocks stood still in the outage, nothing shows that there was one. What is written before they are put right is dated too early, and `accept-time` then ages it by the outage. The same goes for a cluster that began with its clocks behind.
-Machines that were suspended after those writes look the same, so the command says so and the operator decides. `known_issue_accepting_the_time_ages_what_was_written_while_all_clocks_had_stood_still`
+If most clocks stood still in the outage, nothing shows that there was one. What is written before they are put right is dated too early, and `accept-time` then aged it by the outage. The same goes for a cluster that began with its clocks behind.
+Machines that were suspended after those writes look the same, so the command says so and the operator decides.
 
 This was first listed as something that no design can prevent. A model that wrote neither the proof nor the test [put the usual three questions](checking-the-proofs.md) to it. **The proof does not hold.**
 
@@ -47,7 +47,7 @@ This was first listed as something that no design can prevent. A model that wrot
 2. The first is the test's run. So the early *date* cannot be prevented, unless no put is taken after any outage.
 3. But the test is about the *delete*, and that may be late in both runs. Each acceptance could record by how much it moved the count, and withhold a leap that came while the nodes ran from all that was written before it. The version then stays for its day in the first run, and a week too long in the second, which breaks no promise.
 
-That needs a record of acceptances, and of which one a version follows. It was not built. The same early dates also [did harm with no acceptance](bugs/paused-machines-end-a-lock.md), until the sure time went by most nodes and no longer by the highest count.
+That needs a record of acceptances, and of which one a version follows. The same early dates also [did harm with no acceptance](bugs/paused-machines-end-a-lock.md), until the sure time went by most nodes and no longer by the highest count.
 
 ### A second proof, which does not hold
 
@@ -64,8 +64,42 @@ Every clock of every node shows the same at each step, and no steady clock runs 
 The operator then runs `accept-time`, and is right about the time in both runs.
 
 To be late in both breaks no promise of safety. But run two is a plain power cut, and to end the lateness after one is all that the command is for. A command that did not would leave every lock and expiry from before each outage late by its length, for good.
-So any design that has this command ends the lock early in run one. Only the operator can know which run it was, and the command says so before it asks. Run one is `known_issue_accepting_the_time_ages_it_if_the_clocks_are_put_right_in_a_second_outage`.
+So any design that has this command ends the lock early in run one. Only the operator can know which run it was, and the command says so before it asks.
 
 Withholding only the leaps that come while nodes run would spare the first test's run. It would also make everything late for good after each suspension of the machines, and by decades for a cluster that began in 1970.
+
+### The fix
+
+| Option | Outcome |
+|---|---|
+| Refuse the command after two outages | Not built. Default retentions would stay refused, unless an option overruled it, and that option would be the same word again. |
+| Move only the dating time | Not built. Everything would be late for good, new objects too. |
+| Withhold every leap from all that is older | Not built. It closes what is left below, and leaves the command nothing to do after a power cut. |
+| **Withhold later leaps from what was written after an outage** | Chosen, as the second reader proposed. |
+
+A node that starts and hears no majority of running counts notes a `Restart`: the date, and how far the clocks were then ahead of the sure time. An acceptance turns what the clocks have gained since, if that is over 15 minutes, into a `Withheld` span of dates.
+Whatever destroys now names the date of what it judges, and takes a date in that span to be later by that much, though no later than the acceptance. Both travel and are saved with the count, from feature level 4. Two spans are joined, with the larger leap.
+
+**Test.** `accepting_the_time_does_not_age_what_was_written_while_all_clocks_had_stood_still` has both runs, and `nor_if_one_node_ran_on_through_the_outage` a third.
+
+**Cost.** One stop of all nodes that nobody accepts opens the span, and nothing warns of a short one. Each later outage then stays withheld from all that was written since. That is lateness for good, by the length of the longest such outage.
+
+## What is left
+
+A pause of the machines leaves no trace, as both their clocks stand still and no process restarts. `known_issue_accepting_the_time_ages_what_was_written_after_a_pause_of_all_machines`
+
+A version gets a day's default retention in each of two runs, in a cluster that has had no outage:
+
+| | First | Then | Then all nodes are off | The version's true age |
+|---|---|---|---|---|
+| One | All machines are paused for a week | The put | For a minute, in which the clocks are put right | A minute |
+| Two | Nothing | The put | For a week | A week |
+
+1. Every clock, timer and stored byte of every node is the same at each step. So is the client's signature, if its machine was paused too or it takes the server's time.
+2. The operator runs `accept-time`, and is right about the time in both.
+3. Run two is a single plain power cut, with right clocks throughout. The manual says that the command ends the lateness after that, and `an_outage_that_costs_the_registry_stops_no_put` demands it. So the lock ends in both.
+
+To be late in both is safe, so this is a proof only for designs in which the command does that job. Only the operator can know which run it was, and the command says so before it asks.
+A cluster that began with its clocks behind is run one without the pause. Below feature level 4 no restart is noted, as a node cannot tell a rolling restart from an outage. And the span is lost with every `state_dir`.
 
 `cairn dev` accepts whatever the clocks show at each start, as its manual says. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before.

@@ -24,8 +24,9 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
+| [A disk hides a lost flush if its node crashes just after it opens](an-opening-hides-a-lost-flush.md) | fixed |
 | [A lock ends early if most machines were paused and one has counted on](paused-machines-end-a-lock.md) | fixed |
-| [An acknowledged put that was sent again looks failed, and its last copy is dropped](a-put-that-was-sent-again-looks-failed.md) | **partly fixed** |
+| [An acknowledged put that was sent again looks failed, and its last copy is dropped](a-put-that-was-sent-again-looks-failed.md) | fixed |
 | [Two clocks that stood still in an outage end locks and expire new objects](two-clocks-that-stood-still-end-a-lock.md) | fixed |
 | [A bucket that is removed after a false `trust-registry` takes its hidden objects along](a-bucket-removed-after-a-false-word.md) | fixed |
 | [An image that comes after `accept-survivors` loses objects if the floor rises during its hand-over](a-late-image-skips-objects.md) | fixed |
@@ -123,7 +124,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 
 | Bug | Status |
 |---|---|
-| [A failed put is handed over before the only copy of the claim that passed it over](a-failed-put-comes-before-the-claim.md) | **partly fixed** |
+| [A failed put is handed over before the only copy of the claim that passed it over](a-failed-put-comes-before-the-claim.md) | fixed |
 | [A failed put appears once survivors are accepted](a-failed-put-is-handed-over-before-a-doubt.md) | fixed |
 | [A disk that was long away brings a removed bucket back](a-long-absence-brings-a-removed-bucket-back.md) | fixed |
 | [minio-js misses keys, or lists for ever](a-next-marker-misleads-minio-js.md) | fixed |
@@ -514,5 +515,5 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A platter that goes back alone is not always noticed](a-platter-goes-back-alone.md) | **open** |
 | [A change of tags leaves the whole object to the flash](tags-leave-an-object-to-the-flash.md) | **open** |
 | [Events wait for a dead owner, and nothing shows it](events-wait-for-a-dead-owner.md) | **open** |
-| [A crash leaves a spare on flash](a-crash-leaves-a-spare-on-flash.md) | **open** |
+| [A crash leaves a spare on flash](a-crash-leaves-a-spare-on-flash.md) | fixed |
 | [The oracle misses a put under its first birth](the-oracle-misses-a-put-under-its-first-birth.md) | fixed |

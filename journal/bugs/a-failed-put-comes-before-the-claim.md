@@ -1,6 +1,6 @@
 # A failed put is handed over before the only copy of the claim that passed it over
 
-Kind: wrong answer. Status: partly fixed. Found by: the author of commit e32367a4, by reading, and staged by a second reader.
+Kind: wrong answer. Status: fixed. Found by: the author of commit e32367a4, by reading, and staged by a second reader.
 
 **How it showed.** A put of a version fails, with one copy on a disk that then leaves. A conditional put finds it absent, and reaches that disk's successor. The registry, every folder and the three first members
 go back to before both moves. After the rebuild, the first disk hands over before the second, and the failed put is current. In a bucket with no versions the same scene fails too, and the members then refuse the conditional put as the lower.
@@ -18,17 +18,24 @@ go back to before both moves. After the rebuild, the first disk hands over befor
 Nothing is served before the roll call ends. It costs a scan at each member for each such name.
 
 **Test.** `a_failed_put_stays_hidden_if_it_is_handed_over_before_the_only_copy_of_the_claim`, and the same in the other order.
-The scene checks the answer itself, as the oracle excuses it by limit 3: two machines that flushed the claim went back with the registry.
 
-## What is left
+## With no versions
 
-With no versions the two writes share a register. The members take the put, and then refuse the conditional write as the lower. That was found by running the same scene in such a bucket.
-`known_issue_with_no_versions_a_failed_put_appears_if_it_is_handed_over_before_the_claim`
+The two writes then share a register. The members took the put, and refused the conditional write as the lower.
 
 | Option | Outcome |
 |---|---|
 | Dispute the put | The answer would be an error, but the conditional write is still lost. |
-| Write the conditional one again above the put, as disputed | It misses a put that is given just after the conditional write, by a disk that looked just before. |
-| Have all forgotten disks give their conditional writes before any plain one | It should close the gap, but the roll call needs a second step in the map for it. |
+| Write the conditional one again above the put | It misses a put that is given just afterwards, and a second conditional write on a third disk would be lost beneath it. |
+| Have all forgotten disks give their conditional writes first | The roll call would need a second step in the map, and members can lack a quorum with no roll call. |
+| **Let the conditional write displace the put at each member** | Chosen. The order then makes no difference. |
 
-None was built. So the oracle's excuse `TurnedBack` stays as it is.
+**Fix.** From feature level 4, while a partition has no quorum:
+
+- A member that is handed one of the two and has the other keeps the conditional write (`displaces`, in `wire/src/entry.rs`). Nothing is read meanwhile.
+- A disk that has a young conditional write looks at the members once more after it has handed over, and gives it to those that have such a put.
+- A disk that has left gives a young write that all lack only once every live member has answered, as it did with versions. The one that is away may have the only conditional write.
+
+This drops a put from members, so it rests on [the sign being true](a-put-that-was-sent-again-looks-failed.md), which the model checks. The model has no partition without a quorum, so the order itself is only staged.
+
+**Test.** `with_no_versions_a_failed_put_is_displaced_if_it_is_handed_over_before_the_claim` and `a_failed_put_is_not_handed_over_behind_the_back_of_the_one_member_that_has_the_claim`.

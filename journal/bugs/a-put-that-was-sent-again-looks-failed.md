@@ -1,6 +1,6 @@
 # An acknowledged put that was sent again looks failed, and its last copy is dropped
 
-Kind: lost data. Status: partly fixed. Found by: the author of commit e32367a4, by reading, and staged by a second reader.
+Kind: lost data. Status: fixed. Found by: the author of commit e32367a4, by reading, and staged by a second reader.
 
 **How it showed.** In a bucket with no versions, a conditional put fences off a plain one that is under way. The plain one is sent again, and A and C acknowledge it. B misses it. C is wiped, and then
 A is restored to an image that has the put, or the registry is rebuilt. A drops the put, and only the conditional one is left. Nothing had replaced it, so this breaks P1.
@@ -31,9 +31,22 @@ A thousand seeds missed that, and a longer hunt found it eight times, as with `c
 The oracle lets a disk drop a put that is still under way, if two further drives get it before anybody is told. It did not know the put under its new birth (`swarm` seed 373310891560019 at 91011421).
 Test: `a_put_that_is_still_under_way_may_be_dropped_as_failed_and_then_be_born_anew`.
 
-## What is left
+## A put that was only read
 
-The sign is true of acknowledged puts, and not yet of all that were read. A claim is born in the epoch in which it is finished, and the sweep finishes one without a search for failed puts.
-So a put with one copy can get the sign, be read afterwards, and then be dropped as above. This was found by reading, and staged. `known_issue_a_put_that_was_read_looks_failed_if_a_dead_claim_was_finished_beside_it`
+That left the sign true of acknowledged puts, but not of all that were read. A claim is born in the epoch in which it is finished, and the sweep finished one without a search for failed puts. So did aborts, plain completions and hand-overs.
+A put with one copy could get the sign, be read afterwards, and then be dropped as above.
 
-Whoever finishes another's conditional write in a later epoch would have to search first. That needs every member after a restart, so aborts and plain completions would fail more often, and a restored member would wait for itself. It was not built.
+| Option | Outcome |
+|---|---|
+| Dispute the put | As above, that erases the conditional write. |
+| Mark a birth that had no search, and take it for no sign | Not built. A claim that is finished twice would lose the true sign of its first birth. |
+| The usual search before each finish | Not built. A restored member would wait for itself, and a rotten put would stop the claim that is to make it void. |
+| **A search for readable puts above the write, just before its commit** | Chosen. |
+
+**Fix.** Whoever commits a conditional write of the null version has searched in that epoch (`Proposer::commit_write`). If that finds a higher write, it is spread, and the commit is left out. The search passes over damaged copies, and does not wait for a disk that shows nothing.
+
+**Test.** `a_put_that_was_read_does_not_look_failed_for_a_dead_claim_beside_it`. The model now demands that no write which can be read bears the sign, and finds the bug without `Rule::FailedPutsBeforeEachBirth`.
+
+**Cost.** A conditional write has searched already, so only those who finish or hand over another's pay a round trip. If a voter has restarted, or knows of a higher put that it lacks, they need every member, and the request fails while one is away.
+
+**Limit.** By reading, a put whose only copy is unreadable during that search, and readable later, still gets the sign.

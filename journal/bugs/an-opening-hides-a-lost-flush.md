@@ -1,0 +1,15 @@
+# A disk hides a lost flush if its node crashes just after it opens
+
+Kind: lost data. Status: fixed. Found by: a reader of the log on flash, as a suspicion, and then staged in one store.
+
+**How it showed.** A disk opens with one flush fewer than was noted. It has chunks on flash, and at once moves them to the platter, which takes batches. If the node crashes before it has saved that the disk is old, the next opening has the noted count.
+The disk then votes without a write that it had acknowledged. Without flash, garbage collection on a full disk could do the same.
+
+| Option | Outcome |
+|---|---|
+| Say so in the superblock, as for lost flash | Not built. Only disks that have had flash have that field. |
+| **Move nothing until the node has judged the disk** | Chosen. |
+
+**Fix.** A store that opens below its note collects no garbage and leaves its log where it is, until its first write or tick. Its node asks for neither before it has remembered the disk as old.
+
+**Test.** `a_disk_that_lacks_a_noted_flush_does_not_make_up_for_it_by_itself`
