@@ -39,3 +39,7 @@ The two writes then share a register. The members took the put, and refused the 
 This drops a put from members, so it rests on [the sign being true](a-put-that-was-sent-again-looks-failed.md), which the model checks. The model has no partition without a quorum, so the order itself is only staged.
 
 **Test.** `with_no_versions_a_failed_put_is_displaced_if_it_is_handed_over_before_the_claim` and `a_failed_put_is_not_handed_over_behind_the_back_of_the_one_member_that_has_the_claim`.
+
+**The oracle** excused this by `TurnedBack`, as two machines that flushed the claim went back with the registry. It no longer does if the rebuild's roll call has a node that still holds the write (`the_oracle_does_not_excuse_it_if_it_is_not`).
+That alone was not enough: its check of last copies took the put for the conditional write's successor, and once that was dropped another excuse applied. In a roll call it no longer does.
+That check now lets members drop a put that nobody was told of, if that reached its second drive only after two had the conditional write, and one still has that.

@@ -99,7 +99,7 @@ fn every_rule_is_needed() {
         (Rule::FailedPutsFirst, Bounds::new(&[Put, Replace], &[Fail])),
         (Rule::RenewedReservations, Bounds::new(&[Put, Replace], &[Fail, Restart])),
         (Rule::RestoredWritesAreVetted, Bounds::new(&[Put, Replace, Vet], &[Fail, RestoreTwice])),
-        (Rule::FailedPutsBeforeEachBirth, Bounds::new(&[Put, Replace, Sweep], &[Fail, Restart])),
+        (Rule::FailedPutsBeforeEachBirth, Bounds::new(&[Put, Replace, Sweep], &[Restart])),
         (Rule::FailedPutsInEachEpoch, Bounds::new(&[Put, Replace], &[Fail, RestoreTwice, Restart])),
     ] {
         expect_no_fault(&bounds);

@@ -133,11 +133,24 @@ impl<'a> Limits<'a> {
             let turned_back = silent.iter().filter(|id| !restores(id).is_empty()).count();
             // Those that go back together with the registry must wait for a member, however long.
             let with_registry = |at| self.world.registry.was_lost(at, at);
+            let is_awaited = |it: &&Timeline| self.is_member(it, now) || self.is_called(it, now);
             let must_wait = silent.iter().flat_map(restores).all(with_registry)
-                && holders.iter().any(|it| self.is_member(it, now) && !self.is_given_up(it, now));
+                && holders.iter().any(|it| is_awaited(it) && !self.is_given_up(it, now));
             (turned_back > 1 && !must_wait && holders.iter().all(is_unheard))
                 .then_some(Excuse::TurnedBack)
         }
+    }
+
+    /// Whether the registry is empty or was last rebuilt, and the roll call of that rebuild has the drive's node.
+    fn is_called(&self, timeline: &Timeline, now: Duration) -> bool {
+        let registry = &self.world.registry;
+        let Some(lost) = registry.losses(Duration::ZERO, now).into_iter().max() else {
+            return false;
+        };
+        registry.revisions().into_iter().find(|it| it.at >= lost).is_some_and(|next| {
+            (next.at == lost || registry.map_left_by(now).is_none())
+                && next.map.has_called(&Machine::name(timeline.machine.id))
+        })
     }
 
     fn is_member(&self, timeline: &Timeline, now: Duration) -> bool {

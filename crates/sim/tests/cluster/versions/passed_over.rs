@@ -3,6 +3,7 @@
 use cairn_cluster::Operation;
 use cairn_cluster::key::Kind;
 use cairn_disk::Image;
+use cairn_map::Rule;
 use cairn_map::registry::State;
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
@@ -204,12 +205,11 @@ async fn is_uncovered(stage: &Stage, claimed: Result<Option<Value>, Error>) -> P
     sleep(ms(5000)).await;
     stage.operate(READER, Operation::AcceptSurvivors).await.ok();
     stage.until_whole().await?;
-    // The oracle would excuse this, as two machines that flushed the claim went back with the registry.
     match stage.current().await {
         Err(Error::PossiblyStale) => Ok(()),
         found if found == claimed => Ok(()),
         Ok(Some(found)) if found.size_bytes == 200 => {
-            Err(Violation("a failed put covers a later conditional one".into()))
+            Err(Violation("a failed put covers a later one, which is not linearizable".into()))
         }
         found => Err(Violation(format!("a get gives {found:?}"))),
     }
@@ -229,7 +229,7 @@ fn a_failed_put_stays_hidden_if_it_is_handed_over_before_the_only_copy_of_the_cl
 /// while that copy is away, if it can be, and only then is the put read.
 #[test]
 fn a_put_that_was_read_does_not_look_failed_for_a_dead_claim_beside_it() {
-    holds_with(with_versions, async |stage| {
+    holds_with_and_thanks_to(with_versions, Rule::FailedPutsBeforeEachBirth, async |stage| {
         let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
         let commit = format!("Commit {{ key: {:?}", stage.store_key(KEY)).leak();
         let unsent = stage.hold(READER, [A, B, C], commit);
@@ -268,7 +268,9 @@ fn a_put_that_was_read_does_not_look_failed_for_a_dead_claim_beside_it() {
         stage.until_whole().await?;
         match stage.current().await == Ok(read) {
             true => Ok(()),
-            false => Err(Violation("a put that was read is lost".into())),
+            false => {
+                Err(Violation("a put that was read is lost, which is not linearizable".into()))
+            }
         }
     });
 }
@@ -284,10 +286,22 @@ fn with_no_versions_a_failed_put_is_displaced_if_it_is_handed_over_before_the_cl
     assert!(holds_with(with_versions, scene).get("put-displaced") > 0);
 }
 
+/// Two machines that flushed the claim went back with the registry. But the roll call waits for the third.
+#[test]
+fn the_oracle_does_not_excuse_it_if_it_is_not() {
+    let rule = Rule::VetHandOversByName;
+    let without = move |layout: &mut Layout| {
+        with_versions(layout);
+        layout.omit = Some(rule);
+    };
+    let unchecked = async |stage| hand_over_from_two_forgotten_disks(stage, false).await.or(Ok(()));
+    expect_broken_promise(rule, &play(without, unchecked));
+}
+
 /// The put's disk has left, and returns when two members are blank and the third is away.
 #[test]
 fn a_failed_put_is_not_handed_over_behind_the_back_of_the_one_member_that_has_the_claim() {
-    holds_with(with_versions, async |stage| {
+    holds_with_and_thanks_to(with_versions, Rule::VetHandOversByName, async |stage| {
         stage.add_newcomer().await?;
         drop(stage.fail_put([B, C]).await);
         let (leaver, away) = (stage.disk(A).id, stage.isolate(A));

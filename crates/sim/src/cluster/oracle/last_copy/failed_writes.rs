@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_cluster::{VersionId, Veto, key};
-use cairn_map::{Change, Disk, Map};
+use cairn_map::{Change, Disk, Level, Map};
 use cairn_store::{Birth, Key, Stat, Version};
 
 use super::Destruction;
@@ -138,6 +138,44 @@ impl Destruction<'_> {
                 && !history.had_named(self.key, self.entry, self.at)
                 && self.never_reached_two_members(&copies))
             || self.had_lapsed_when_passed_over(&copies, passes_it_over)
+            || self.was_displaced(&copies, passes_it_over)
+    }
+
+    /// Whether it is a conditional write that somebody was told of, and a roll call has left two members with
+    /// a put that it has passed over. That sorts higher, but has not replaced it.
+    pub(super) fn yields_to_a_failed_put(&self, map: &Map) -> bool {
+        let (own, history) = (self.entry.version, &self.world.history);
+        let is_due = own.step > 0
+            && self.was_intact
+            && map.active_level() >= Level::FOURTH
+            && key::partition(map, self.key).is_some_and(|id| map.awaits_roll_call(id))
+            && history.had_named(self.key, self.entry, self.at);
+        let floor =
+            key::partition(map, self.key).and_then(|id| map.partition(id)).map(|it| it.floor);
+        let has_failed = |stat @ Stat { version: it, .. }| {
+            (own < it && it.step == 0 && it.born < own.born && !own.is_disputed())
+                && it.born_in() >= floor.unwrap_or_default().max(map.level_raised_at()).0
+                && !history.had_named(self.key, stat, self.at)
+        };
+        is_due && {
+            let (copies, members) =
+                (Copies::of(self.world, self.key), self.world.members_for(map, self.key));
+            let of_members = copies
+                .0
+                .iter()
+                .filter(|it| members.iter().any(|&disk| self.world.drive(disk) == it.drive));
+            of_members.filter(|it| it.at(self.at).entry.is_some_and(has_failed)).count() >= 2
+        }
+    }
+
+    /// Whether it reached a second drive only after two had a write that `passes` it over, nobody has been
+    /// told of it, and a drive still has such a write to give in its place.
+    fn was_displaced(&self, copies: &Copies, passes: impl Fn(Version) -> bool) -> bool {
+        let has_it = |state: &State| state.entry.is_some_and(|it| passes(it.version));
+        copies.second_flush(self.entry.version).is_some_and(|spread| {
+            copies.0.iter().filter(|it| it.until(spread).iter().any(has_it)).count() >= 2
+        }) && copies.0.iter().any(|it| has_it(&it.at(self.at)))
+            && !self.world.history.had_named(self.key, self.entry, self.at)
     }
 
     /// Whether it failed likewise and was told to nobody, and a member has what a claim of a later epoch
