@@ -43,9 +43,10 @@ A put with one copy could get the sign, be read afterwards, and then be dropped 
 | The usual search before each finish | Not built. A restored member would wait for itself, and a rotten put would stop the claim that is to make it void. |
 | **A search for readable puts above the write, just before its commit** | Chosen. |
 
-**Fix.** Whoever commits a conditional write of the null version has searched in that epoch (`Proposer::commit_write`). If that finds a higher write, it is spread, and the commit is left out. The search passes over damaged copies, and does not wait for a disk that shows nothing.
+**Fix.** From feature level 4, whoever commits a conditional write of the null version has searched in that epoch (`Proposer::commit_write`). If that finds a higher write, it is spread, and the commit is left out. The search passes over damaged copies, and does not wait for a disk that shows nothing.
 
 **Test.** `a_put_that_was_read_does_not_look_failed_for_a_dead_claim_beside_it`. The model now demands that no write which can be read bears the sign, and finds the bug without `Rule::FailedPutsBeforeEachBirth`.
+The two scenes and the one search that show the need for the horizon had a sweep commit a claim beside a failed delete. They now run as before that level, and so does a scene in which a put spreads after such a commit.
 
 **Cost.** A conditional write has searched already, so only those who finish or hand over another's pay a round trip. If a voter has restarted, or knows of a higher put that it lacks, they need every member, and the request fails while one is away.
 

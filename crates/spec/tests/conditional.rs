@@ -68,7 +68,7 @@ fn the_promises_hold_with_more_requests_and_faults() {
 }
 
 /// The claim is stored, the delete reaches one member, and their epoch is sealed. The sweep then has
-/// the claim chosen by the other two, as one of an earlier release may.
+/// the claim chosen by the other two, as it may below the fourth feature level.
 fn a_claim_that_is_finished_after_a_delete() -> Bounds {
     let steps = |client, all: &[u8]| Vec::from_iter(all.iter().map(|&it| Action::Step(client, it)));
     let (claim, delete) = (steps(0, &[0, 0b011, 0, 0, 0b011, 0]), steps(1, &[0, 0b100]));

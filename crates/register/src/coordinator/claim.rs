@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cairn_map::{DiskId, Epoch, Rule};
+use cairn_map::{DiskId, Epoch, Level, Rule};
 use cairn_store::{Attributes, BLOCK_BYTES, Birth, Key, Stat, Version};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -550,7 +550,9 @@ impl<'a> Proposer<'a> {
     }
 
     async fn seek_puts_above(&self, version: Version) -> Result<Option<Surfaced>, Error> {
-        match self.coordinator.obeys(Rule::FailedPutsBeforeEachBirth) {
+        // Below that level a put that was sent again looks failed anyway.
+        let is_due = self.coordinator.node.peek_map().active_level() >= Level::FOURTH;
+        match is_due && self.coordinator.obeys(Rule::FailedPutsBeforeEachBirth) {
             true => self.coordinator.surface(self.key, Sought::PutsAbove(version)).await.map(Some),
             false => Ok(None),
         }

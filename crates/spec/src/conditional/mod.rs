@@ -22,7 +22,7 @@ pub struct Bounds {
     pub starts_present: bool,
     /// Whether that has a legal hold.
     pub starts_held: bool,
-    /// Whether claims are finished as by an earlier release, with no search for failed puts.
+    /// Whether claims are finished as below the fourth feature level, with no search for failed puts.
     pub is_upgrading: bool,
     /// Each is made at most once, at any time, by a client of its own.
     pub requests: Vec<Request>,

@@ -319,9 +319,13 @@ fn a_failed_put_on_one_member_and_a_joining_disk_may_be_passed_over_and_dropped(
 }
 
 /// A put that failed may take effect at any time. The copy that A dropped has no part in that.
+/// From the fourth level on, no claim is finished beside such a put.
 #[test]
 fn a_failed_put_that_was_passed_over_and_dropped_may_yet_spread_from_a_new_member() {
-    holds_uncached(async |stage| {
+    let at_level_3 = |layout: &mut cairn_sim::cluster::Layout| {
+        (layout.config.cache_bytes, layout.first_level) = (0, cairn_map::Level::THIRD);
+    };
+    holds_with(at_level_3, async |stage| {
         stage.add_newcomer().await?;
         let (condition, leaver) = (stage.unchanged().await, stage.disk(A).id);
         let unspread = [B, C].map(|node| stage.hold_rounds(node));

@@ -1,7 +1,7 @@
 //! A tombstone must outlast every value that it replaced, even one that was born after it.
 
 use cairn_bench::history::Condition;
-use cairn_map::{Change, Epoch, Rule};
+use cairn_map::{Change, Epoch, Level, Rule};
 use cairn_sim::cluster::machinery::Message;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Layout, ms, until};
@@ -13,7 +13,9 @@ fn epoch(stage: &Stage) -> Epoch {
     stage.map().members(PARTITION).expect("it is placed").epoch
 }
 
+/// From the fourth level on the sweep would find the delete, and leave its commit out.
 fn with_rare_seals(layout: &mut Layout) {
+    layout.first_level = Level::THIRD;
     layout.upkeep.seal_every = ms(16_000);
 }
 
