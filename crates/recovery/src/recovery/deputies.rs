@@ -10,8 +10,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use cairn_map::{Landmark, Map, NodeId, Presence};
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 
 use crate::message::{Answer, Question, Refusal, Reply, Request};
 use crate::{Node, RestoreGuard};
@@ -20,7 +20,8 @@ const DEPUTIES: usize = 3;
 
 /// What has come of asking the deputies.
 pub(super) enum Word {
-    Given(Landmark),
+    /// By this one.
+    Given(NodeId, Landmark),
     /// One is late, or has tried in vain. If all nodes then tried themselves, they would only be later.
     Withheld,
     /// None is in reach, or it is this node's turn.
@@ -68,17 +69,18 @@ pub(super) async fn ask(
             Some(deputy) if deputy == node.id => return Word::AskAll,
             Some(deputy) => {
                 tracing::trace!(path = "deputy-asked");
-                calls.push(node.call(deputy, Request::Upkeep(question().into())));
+                let call = node.call(deputy, Request::Upkeep(question().into()));
+                calls.push(call.map(move |reply| (deputy, reply)));
                 patience
             }
             None if calls.is_empty() => return otherwise,
             None => deadline - node.now(),
         };
-        if let Some(Some(Ok(Reply::Upkeep(answer)))) =
+        if let Some(Some((deputy, Ok(Reply::Upkeep(answer))))) =
             node.env.runtime.within(wait, calls.next()).await
         {
             match *answer {
-                Answer::Shape(landmark) => return Word::Given(landmark),
+                Answer::Shape(landmark) => return Word::Given(deputy, landmark),
                 _ => otherwise = Word::Withheld,
             }
         }
@@ -100,7 +102,7 @@ impl RestoreGuard {
         let (under, limit) = (map.landmark(map.epoch()), node.config.quorum_timeout);
         let question = || Question::ConfirmCatalog { under };
         match ask(node, &deputies(node, &map), question, (limit / 4, limit)).await {
-            Word::Given(shape) => {
+            Word::Given(_, shape) => {
                 let has_it = node.catch_up(shape.epoch).await && node.peek_map().has_passed(shape);
                 self.has_confirmed_catalog.fetch_or(has_it, SeqCst);
                 has_it

@@ -39,7 +39,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Weak};
 
-use cairn_map::{Epoch, Landmark, Map};
+use cairn_map::{Epoch, Landmark, Map, NodeId};
 use tokio::sync::Mutex;
 
 pub use self::archive::{Archive, FlushCounts};
@@ -55,7 +55,7 @@ pub use self::ratifier::NO_MAJORITY;
 pub use self::rebuild::found;
 pub use self::stamp::Stamp;
 use crate::single_flight::SingleFlight;
-use crate::{Node, Upkeep};
+use crate::{Instant, Node, Upkeep};
 
 /// A node's archive, and how far it is known to go.
 pub struct RestoreGuard {
@@ -88,6 +88,8 @@ pub struct RestoreGuard {
     run_checks: SingleFlight<Option<Landmark>>,
     /// Whether the last request for a check failed. The next is then not waited for.
     has_checker_failed: AtomicBool,
+    /// A deputy that has made a check in place of another, and until when it is asked first.
+    stand_in: parking_lot::Mutex<Option<(NodeId, Instant)>>,
     /// Whether this node may have been restored with the registry, and so have forgotten its vows.
     pub abstains: AtomicBool,
 }
@@ -121,6 +123,7 @@ impl RestoreGuard {
             archived: Mutex::default(),
             started_with: Some(map.clone()).into(),
             has_checker_failed: AtomicBool::new(false),
+            stand_in: None.into(),
             lacks_majority: AtomicBool::new(false),
             has_confirmed_catalog: AtomicBool::new(false),
             has_vouched_catalog: AtomicBool::new(false),

@@ -24,6 +24,8 @@ use crate::{Node, RestoreGuard};
 const CHECK_PERIOD: Duration = Duration::from_millis(25);
 /// Periods grow by this for each node, so the checker makes 5,000 calls a second at most, and gets no more.
 const PERIOD_PER_NODE: Duration = Duration::from_micros(200);
+/// For so many quorum timeouts, a deputy that has answered in place of another is asked first.
+const STAND_IN_TIMEOUTS: u32 = 4;
 
 impl RestoreGuard {
     /// A map with every change that was made before this call. `None` if the registry does not answer,
@@ -40,11 +42,20 @@ impl RestoreGuard {
 
     async fn have_registry_checked(self: Arc<Self>) -> Option<Arc<Map>> {
         let node = &self.node;
-        let (mut answer, deputies) = (None, deputies(node, &node.map()));
+        let (mut answer, mut deputies) = (None, deputies(node, &node.map()));
         if !deputies.is_empty() {
+            // Or each read would wait for the same deputies again, and might not outlast an epoch.
+            let stand_in = self.stand_in.lock().filter(|it| node.now() < it.1).map(|it| it.0);
+            deputies.sort_by_key(|&it| Some(it) != stand_in);
             let waits = (checker_patience(node), node.config.quorum_timeout / 2);
             match deputies::ask(node, &deputies, || Question::CheckRegistry, waits).await {
-                Word::Given(checked) => answer = Some(checked),
+                Word::Given(deputy, checked) => {
+                    if deputy != deputies[0] {
+                        let until = node.now() + node.config.quorum_timeout * STAND_IN_TIMEOUTS;
+                        *self.stand_in.lock() = Some((deputy, until));
+                    }
+                    answer = Some(checked);
+                }
                 Word::Withheld => return None,
                 Word::AskAll => {}
             }

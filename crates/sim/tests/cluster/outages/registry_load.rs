@@ -185,6 +185,26 @@ fn if_the_checker_of_lone_reads_is_late_only_the_deputies_ask_every_node() {
 }
 
 #[test]
+fn a_node_does_not_wait_for_the_same_silent_deputies_at_each_check() {
+    holds_in(many_nodes, async |world| {
+        let last = world.machine(NodeId(MANY));
+        let silent = world.network.hold(|it: &Message| {
+            DEPUTIES[..2].contains(&it.to) && (it.text)().starts_with("CheckRegistry")
+        });
+        let check = || last.perform(async |it| it.guard.vouched_map().await.is_some());
+        for _ in 0..5 {
+            assert_eq!(check().await, Some(true));
+        }
+        assert_eq!(silent.caught(), 2);
+        drop(silent);
+        sleep(world.layout.config.quorum_timeout * 4).await;
+        let census = Census::of(&world, |it| it.to == A);
+        assert_eq!((check().await, census.named("CheckRegistry")), (Some(true), 1));
+        Ok(())
+    });
+}
+
+#[test]
 fn a_node_whose_deputies_cannot_check_the_registry_does_so_itself() {
     holds_in(
         || {
