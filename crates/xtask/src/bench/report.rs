@@ -1,5 +1,6 @@
 //! Reading the JSON report of `cairn bench`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::Path;
 
@@ -34,13 +35,24 @@ impl Report {
 
     /// How many requests failed, of those that were due in `seconds` and whose cause `counts`.
     pub fn failures(&self, seconds: Range<usize>, counts: impl Fn(&str) -> bool) -> f64 {
-        let by_cause = self.seconds(seconds).filter_map(|it| it["errors"].as_object()).flatten();
-        let counted = by_cause.filter(|(cause, _)| counts(cause));
-        counted.filter_map(|(_, count)| count.as_u64()).sum::<u64>() as f64
+        let counted = self.by_cause(seconds).into_iter().filter(|(cause, _)| counts(cause));
+        counted.map(|(_, count)| count).sum::<u64>() as f64
     }
 
+    fn by_cause(&self, seconds: Range<usize>) -> BTreeMap<&str, u64> {
+        let mut sums = BTreeMap::new();
+        let errors = self.seconds(seconds).filter_map(|it| it["errors"].as_object());
+        for (cause, count) in errors.flatten() {
+            *sums.entry(cause.as_str()).or_default() += count.as_u64().unwrap_or(0);
+        }
+        sums
+    }
+
+    /// It names the causes of any.
     pub fn no_failures(&self) -> Verdict {
-        Verdict::at_most("failed requests", self.failures(0..usize::MAX, |_| true), 0.0)
+        let all = Verdict::at_most("failed requests", self.failures(0..usize::MAX, |_| true), 0.0);
+        let causes = self.by_cause(0..usize::MAX).into_iter().filter(|&(_, count)| count > 0);
+        causes.fold(all, |all, (cause, count)| all.noting(&format!("({count} {cause})")))
     }
 
     pub fn within_limits(&self) -> Verdict {
@@ -132,5 +144,6 @@ mod tests {
         assert!(!report.within_limits_in(2..3).is_met());
         assert!(!report.within_limits_in(3..4).is_met());
         assert!(!report.within_limits_in(4..5).is_met());
+        assert!(report.no_failures().to_string().contains("| 4 (4 put: 503 SlowDown) |"));
     }
 }
