@@ -183,6 +183,12 @@ pub const LAZY_DEADLINE: Duration = Duration::from_millis(600);
 /// After this much more it is starving, and goes beside first reads. Less lengthens the tails of
 /// gets and small puts. More lets large requests time out in an overload.
 pub const STARVING_AFTER: Duration = Duration::from_millis(600);
+/// Garbage collection counts as behind for so long after a request that it had to hurry. With less,
+/// copies would get in between its steps.
+pub const GC_LAG_TIME: Duration = Duration::from_secs(1);
+/// Starving copies and scrub then get one run each in this long. A run takes up to 40 ms, and a disk
+/// at its peak has not many more to spare in a second.
+pub const YIELDING_GAP: Duration = Duration::from_secs(3);
 /// The nearest run is looked for among so many of each class's oldest requests.
 pub const CANDIDATES: usize = 48;
 /// Its seek counts this much less for each deadline that it has waited. With more the head travels

@@ -6,6 +6,9 @@
 //!
 //! Only a class that is *starving* goes beside first reads, which it may overtake, or makes a commit
 //! late.
+//!
+//! Copies and scrub can wait for hours, and garbage collection cannot. So while that is behind, they
+//! get only the time that nothing else wants, and a run now and then so that they end.
 
 use std::time::Duration;
 
@@ -18,13 +21,15 @@ use crate::tuning::{
     BULK_DEADLINE, CANDIDATES, COPY_AGEING, COPY_HANDICAP, FIRST_READ_WAIT, FOLLOWING_BONUS,
     FOLLOWING_BYTES, GATHER_BYTES, GATHER_HANDICAP, GC_DEADLINE, HANDICAP, LATE_PERCENT,
     LAZY_DEADLINE, LEAST_BODY_GAP, ROOM_URGENCY, SCRUB_DEADLINE, SCRUB_HANDICAP, STARVING_AFTER,
+    YIELDING_GAP,
 };
 
 /// The classes of long runs, how long each may be passed over, and what is added to its seeks.
-const CLASSES: [(Class, Duration, Duration); 7] = [
+const CLASSES: [(Class, Duration, Duration); 8] = [
     (Class::Body, BODY_DEADLINE, Duration::ZERO),
     (Class::Bulk, BULK_DEADLINE, Duration::ZERO),
     (Class::Background, BACKGROUND_DEADLINE, COPY_HANDICAP),
+    (Class::Index, BACKGROUND_DEADLINE, HANDICAP),
     (Class::Gc, GC_DEADLINE, HANDICAP),
     (Class::Scrub, SCRUB_DEADLINE, SCRUB_HANDICAP),
     (Class::Lazy, LAZY_DEADLINE, HANDICAP),
@@ -113,6 +118,8 @@ impl Elevator {
                     AWAITED_GAP.mul_f64(deadline.div_duration_f64(age)).max(LEAST_BODY_GAP)
                 }
                 Class::Bulk => AWAITED_GAP,
+                Class::Background | Class::Intake | Class::Scrub if self.gc_lags() => YIELDING_GAP,
+                Class::Scrub if self.has_copies() => YIELDING_GAP,
                 _ => deadline,
             };
             let late_by = self.now.checked_sub((since + deadline).max(queue.served_at + gap))?;
@@ -122,11 +129,9 @@ impl Elevator {
     }
 
     /// More of the get that the head is at. Or else overdue garbage collection. Or else the run with the
-    /// shortest seek, plus its class's handicap, less a bonus for the time that it has waited. Copies
-    /// yield to garbage collection until they starve.
+    /// shortest seek, plus its class's handicap, less a bonus for the time that it has waited.
     fn nearest_run(&self) -> Option<Choice> {
         let head = self.drive.last_offset();
-        let copies_yield = self.has(Class::Gc) || self.queue(Class::Lazy).makes_room();
         let rate = |(class, deadline, handicap): (Class, Duration, Duration)| {
             let queue = self.queue(class);
             let deadline = deadline / urgency(queue);
@@ -135,11 +140,7 @@ impl Elevator {
                 && queue.bytes < GATHER_BYTES
                 && queue.waiting.front().is_some_and(|it| it.io.activity == Activity::Gc);
             let handicap = handicap + if is_gathering { GATHER_HANDICAP } else { Duration::ZERO };
-            // Reads of the index are in that class too, and garbage collection may wait for them.
-            let yields = move |it: &Waiting| {
-                copies_yield && class.is_copy() && it.io.activity != Activity::Index
-            };
-            let leads = queue.leads(CANDIDATES).filter(move |(_, it)| !yields(it));
+            let leads = queue.leads(if self.yields(class) { 0 } else { CANDIDATES });
             leads.map(move |(lead, Waiting { span, since, .. })| {
                 let follows = class.reads() && (head..head + FOLLOWING_BYTES).contains(&span.start);
                 let way = match follows {
@@ -164,12 +165,35 @@ impl Elevator {
         best.map(|(run, _)| run)
     }
 
+    /// Whether `class` must let another go first, however near it is, until it starves.
+    fn yields(&self, class: Class) -> bool {
+        let others = [Class::Body, Class::Bulk, Class::Index, Class::Lazy];
+        let is_pressed = || {
+            self.has(Class::Gc)
+                || self.queue(Class::Lazy).makes_room()
+                || (self.gc_lags() && others.into_iter().any(|it| self.has(it)))
+        };
+        match class {
+            Class::Background | Class::Intake => is_pressed(),
+            Class::Scrub => self.has_copies() || is_pressed(),
+            _ => false,
+        }
+    }
+
+    fn gc_lags(&self) -> bool {
+        self.now < self.gc_lags_until
+    }
+
+    fn has_copies(&self) -> bool {
+        self.has(Class::Background) || self.has(Class::Intake)
+    }
+
     /// The requests that go to the drive for `run`, each with its neighbours. A short background read
     /// takes along those that are nearest to it.
     pub(super) fn leads_of(&self, run: Choice) -> impl Iterator<Item = &Waiting> {
         let waiting = &self.queue(run.class).waiting;
         let lead = &waiting[run.lead];
-        let candidates = if run.class == Class::Background { CANDIDATES } else { 0 };
+        let candidates = if run.class.is_scattered() { CANDIDATES } else { 0 };
         let others = waiting.iter().take(candidates).filter(|it| it.io.id != lead.io.id);
         let mut others = Vec::from_iter(others);
         others.sort_by_key(|it| it.span.start.abs_diff(lead.span.start));
@@ -184,7 +208,7 @@ impl Elevator {
     /// By how much `run` would put off a commit, with the way back to the log.
     pub(super) fn run_cost(&self, run: Choice) -> Duration {
         let (queue, timings) = (self.queue(run.class), &self.drive.timings);
-        if run.class == Class::Background {
+        if run.class.is_scattered() {
             return self.leads_of(run).map(|read| self.drive.cost(&read.span)).sum();
         }
         queue.span_from(run.lead).map_or(Duration::ZERO, |span| {

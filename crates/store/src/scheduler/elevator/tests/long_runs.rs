@@ -145,3 +145,52 @@ fn the_body_of_a_copy_goes_after_a_clients_and_after_garbage_collection() {
     bench.finish();
     assert_eq!(bench.starts(), places);
 }
+
+/// How many runs `activity` gets in ten seconds in which garbage collection always has a read waiting.
+fn runs_beside_gc(gc: Priority, activity: Activity) -> usize {
+    let mut bench = Bench::new(POLICIES[0]);
+    (1..30).for_each(|nth| bench.read(scattered(nth), MIB, Priority::Background, activity));
+    (0..2).for_each(|nth| bench.read(scattered(1000 + nth), SECTOR, gc, Activity::Gc));
+    for nth in 100.. {
+        bench.read(scattered(nth), SECTOR, gc, Activity::Gc);
+        bench.step();
+        if bench.now > ms(10_000) {
+            break;
+        }
+    }
+    bench.sent.iter().filter(|io| io.activity == activity).count()
+}
+
+#[test]
+fn copies_and_scrub_get_few_runs_while_garbage_collection_is_behind_and_the_index_no_fewer() {
+    for activity in [Activity::Repair, Activity::Scrub] {
+        assert!(runs_beside_gc(Priority::Background, activity) >= 12);
+        assert!((2..=4).contains(&runs_beside_gc(Priority::Bulk, activity)));
+    }
+    assert!(runs_beside_gc(Priority::Bulk, Activity::Index) >= 12);
+}
+
+#[test]
+fn between_the_steps_of_garbage_collection_that_is_behind_a_checkpoint_goes_before_a_nearer_copy() {
+    let (copy, checkpoint) = (8 * MIB, DISK_BYTES - MIB);
+    for (pause, first) in [(Duration::ZERO, checkpoint), (GC_LAG_TIME, copy)] {
+        let mut bench = Bench::new(POLICIES[0]);
+        bench.read(0, SECTOR, Priority::Bulk, Activity::Gc);
+        bench.finish();
+        bench.scheduler.set_time(bench.now + pause);
+        let (data, after) = (Bytes::from(sector(0)), Dependency::NONE);
+        bench.scheduler.write(checkpoint, data, Priority::Background, Activity::Index, after);
+        bench.read(copy, SECTOR, Priority::Background, Activity::Repair);
+        bench.submit();
+        assert_eq!(bench.starts(), [0, first]);
+    }
+}
+
+#[test]
+fn scrub_lets_a_copy_go_first_however_near_it_is() {
+    let mut bench = Bench::new(POLICIES[0]);
+    bench.read(0, MIB, Priority::Background, Activity::Scrub);
+    bench.read(DISK_BYTES - MIB, SECTOR, Priority::Background, Activity::Repair);
+    bench.finish();
+    assert_eq!(bench.starts(), [DISK_BYTES - MIB, 0]);
+}
