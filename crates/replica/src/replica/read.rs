@@ -269,7 +269,7 @@ impl Handler<'_> {
         if let Some(contents) = self.in_memory(opened, range, with_metadata) {
             return Some(contents);
         }
-        let flash = self.flash().filter(|_| opened.priority != Priority::Background)?;
+        let flash = self.flash()?;
         let (metadata, window) =
             Box::pin(flash.read(&opened.key, opened.reader.stat(), range)).await?;
         let contents = self.keep(opened, range, with_metadata.then_some(metadata), window);
