@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use super::RateLimiter;
 use super::tuning::{
-    BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES, FLASH_SLACK_BYTES, INTAKE_BACKLOG_PERCENT,
-    INTAKE_SECONDS, INTAKE_TURN_BYTES, LEAST_INTAKE_BYTES_PER_SECOND,
+    BACKLOG_COPY_BYTES_PER_SECOND, COPY_OVERHEAD_BYTES, FLASH_SLACK_WEIGHT, INTAKE_BACKLOG_PERCENT,
+    INTAKE_SECONDS, INTAKE_TURN_BYTES, LEAST_INTAKE_BYTES_PER_SECOND, LONG_COPY_BYTES_PER_SECOND,
 };
 use crate::{Instant, Runtime};
 
@@ -40,9 +40,16 @@ impl CopyThrottle {
 pub struct Intake(tokio::sync::Mutex<RateLimiter>);
 
 impl Intake {
-    /// The slack for copies that pass through a log on flash.
-    pub fn slack_of_flash(backlog_percent: u8) -> u64 {
-        u64::from(INTAKE_BACKLOG_PERCENT.saturating_sub(backlog_percent)) * FLASH_SLACK_BYTES
+    /// The slack for copies that pass through a log in so many bytes of flash.
+    pub fn slack_of_flash(area_bytes: u64, backlog_percent: u8) -> u64 {
+        let percent = INTAKE_BACKLOG_PERCENT.saturating_sub(backlog_percent);
+        area_bytes * u64::from(percent) / 100 * FLASH_SLACK_WEIGHT
+    }
+
+    /// How long a copy that is under way rests after so many `bytes`, if its disk has no slack. A long
+    /// one has waited its turns before it began, and could take all free extents at once.
+    pub fn rest_without_slack(bytes: u64) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / LONG_COPY_BYTES_PER_SECOND as f64)
     }
 
     /// Waits until `bytes` may come. Each turn is charged by what `slack_bytes` gives when it begins.

@@ -179,12 +179,14 @@ pub const COPY_OVERHEAD_BYTES: u64 = 4096;
 /// A hard disk takes in new partitions at the rate that would use up its slack in so many seconds.
 /// With fewer, garbage collection comes to hurry and clients' large writes to wait.
 pub const INTAKE_SECONDS: u64 = 10;
-/// Copies that pass through a log on flash have this much slack for each percent by which its backlog
-/// is under so many. They must yield well before puts are refused.
-pub const FLASH_SLACK_BYTES: u64 = 10 << 20;
+/// Copies that pass through a log on flash may fill it up to this backlog. They must yield well before
+/// puts are refused. That room counts so many times as slack, as flash is emptied all the time.
 pub const INTAKE_BACKLOG_PERCENT: u8 = 50;
+pub const FLASH_SLACK_WEIGHT: u64 = 2;
 /// It takes in this much with no slack at all, so that a rebuild ends even on an overloaded disk.
-pub const LEAST_INTAKE_BYTES_PER_SECOND: u64 = 1 << 20;
+pub const LEAST_INTAKE_BYTES_PER_SECOND: u64 = 256 << 10;
+/// A long copy that has begun then goes on at this rate. Its source keeps the object open meanwhile.
+pub const LONG_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
 /// A long object waits for so much at a time, in turns with the others.
 pub const INTAKE_TURN_BYTES: u64 = 4 << 20;
 /// A disk gives background work one page of its index in this long. That is twice what a page

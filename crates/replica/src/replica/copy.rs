@@ -16,9 +16,9 @@ use cairn_store::{Handle, Header, Key, Pending, Stat, Version, Written};
 
 use super::{Handler, Replica};
 use crate::entry::holds;
-use crate::message::{Op, Refusal, Reply, Response};
+use crate::message::{Op, Refusal, Reply, Response, length};
 use crate::pieces::is_retagged;
-use crate::policy::Cost;
+use crate::policy::{Cost, Intake};
 use crate::route::Route;
 use crate::{Body, ByteRange, key};
 
@@ -246,7 +246,12 @@ impl Replica {
                 upload => {
                     let mut upload = upload?;
                     while let Some(blocks) = self.gaps.next_blocks(key, &mut body).await? {
+                        let bytes = length(&blocks);
                         upload.append(blocks).await?;
+                        let may_wait = body.priority() == Priority::Background && store.seeks();
+                        if may_wait && !body.unread().is_empty() && store.slack_bytes() == 0 {
+                            self.node.env.runtime.sleep(Intake::rest_without_slack(bytes)).await;
+                        }
                     }
                     upload
                 }

@@ -30,6 +30,11 @@ impl Handle {
         self.0.published.flash_backlog_percent.load(Relaxed) as u8
     }
 
+    /// The size of the flash area, or 0 without one.
+    pub fn flash_bytes(&self) -> u64 {
+        self.step(|store| store.flash_bytes()).unwrap_or(0)
+    }
+
     /// About how long a get of `bytes` would be queued, if the disk seeks.
     pub fn read_wait(&self, bytes: u64) -> Option<Duration> {
         self.seeks().then(|| self.step(|store| store.read_wait(bytes)).ok())?

@@ -241,6 +241,10 @@ impl Store {
         self.medium.extents.flash().map(|(_, extent)| extent.usage.live_bytes).sum()
     }
 
+    pub fn flash_bytes(&self) -> u64 {
+        self.flash.state.area.map_or(0, |area| area.bytes(&self.medium.geometry))
+    }
+
     pub fn commits_on_flash(&self) -> bool {
         self.medium.extents.is_flash(self.log.head().extent)
     }

@@ -309,8 +309,9 @@ impl Pull<'_> {
             return Ok(());
         }
         let slack_bytes = || {
-            let of_flash =
-                passes_flash.then(|| Intake::slack_of_flash(store.flash_backlog_percent()));
+            let of_flash = passes_flash.then(|| {
+                Intake::slack_of_flash(store.flash_bytes(), store.flash_backlog_percent())
+            });
             of_flash.into_iter().chain(joining.then(|| store.slack_bytes())).min().unwrap_or(0)
         };
         let turn = self.disk.intake.wait(&*node.env.runtime, size_bytes, slack_bytes);
