@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cairn_disk::{SECTOR_BYTES, SimDisk};
+use cairn_disk::{Priority, SECTOR_BYTES, SimDisk};
+use cairn_map::DiskId;
 use cairn_store::Block;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -55,6 +56,21 @@ async fn a_short_put_is_kept_by_one_node_until_it_is_replaced_or_deleted() {
     }
     stage.client.delete(&stage.bucket, "k").await.unwrap();
     assert_eq!((stage.get("k").await, entries(&stage)), (Err(Error::NoSuchKey), 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_from_the_node_that_keeps_an_object_reads_no_disk() {
+    let (stage, _) = with_flash().await;
+    stage.put("k", &body(1, 1000)).await.unwrap();
+    sleep(UNTIL_FLUSHED).await;
+    let (key, mut spared) = (key::object(&stage.bucket, "k").unwrap(), 0);
+    for (from, to) in [(1, 2), (2, 3), (3, 1)] {
+        let reads = || stage.store(from).stats().io.reads;
+        let (before, to) = (reads(), stage.servers[to as usize - 1].replica(DiskId(to)).unwrap());
+        to.copy(&key, DiskId(from), Priority::Background).await.unwrap();
+        spared += u32::from(reads() == before);
+    }
+    assert_eq!(spared, 1);
 }
 
 #[tokio::test(start_paused = true)]
