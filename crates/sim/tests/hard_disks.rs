@@ -49,6 +49,15 @@ fn a_rebuild_leaves_free_extents_to_the_clients() {
 }
 
 #[test]
+fn a_dead_node_of_one_disk_is_marked_behind_after_a_few_writes() {
+    let report = run("--size 4KiB..32KiB --nodes 4 --disks 1 --disk-gib 1 --objects 500 \
+         --no-scrub --mix 0,1,0 --phase 20x1 --phase 20x3 --kill-in 2");
+    let (before, _) = report.rsplit_once(" behind_waits").unwrap();
+    let waits: u32 = before.rsplit(' ').next().unwrap().parse().unwrap();
+    assert!(waits <= 10 && report.matches(" 0 failed").count() == 2, "{report}");
+}
+
+#[test]
 fn a_crowd_of_uploads_is_served_or_told_to_slow_down() {
     let report = run("--size 8MiB..32MiB --parts-at-once 4 --mix 0,1,0 --disks 1 --disk-gib 8 \
          --objects 10 --closed-loop --phase 1x5 --phase 30x1");

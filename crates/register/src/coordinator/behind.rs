@@ -18,6 +18,11 @@ use crate::policy::{Cost, StragglerDeadlines};
 use crate::route::{MAX_SEATS, Seat};
 use crate::{Instant, Registers};
 
+/// Each record starts all of a disk's writes over, and the next is made only once one of them has been
+/// flushed again. So for a disk with many partitions, a silent node is recorded whole after so many.
+const RECORDS_OF_AN_OUTAGE: usize = 2;
+const MANY_PARTITIONS: usize = 16;
+
 /// The records that are being written. When a node dies, thousands of writes want the same few at
 /// the same moment.
 #[derive(Default)]
@@ -204,13 +209,18 @@ impl Registers {
         });
     }
 
-    /// Whether more than one disk of `peer` is recorded as behind or about to be, and the map can
-    /// record them all at once.
+    /// Whether more than one disk of `peer` is recorded as behind or about to be, or a large one in
+    /// several partitions, and the map can record them all at once.
     fn seems_to_have_an_outage(&self, peer: NodeId) -> bool {
         let (map, pending) = (self.node.peek_map(), self.pending_records.disks.lock());
         let is_pending =
             |disk| pending.range((disk, PartitionId(0))..).next().is_some_and(|it| it.0 == disk);
         let behind = map.disks_of(peer).filter(|it| !it.behind.is_empty() || is_pending(it.id));
-        peer != self.node.id && map.active_level() >= Level::FOURTH && behind.count() > 1
+        let keeps_missing = map.disks_of(peer).any(|disk| {
+            disk.behind.len() >= RECORDS_OF_AN_OUTAGE && disk.partitions.len() > MANY_PARTITIONS
+        });
+        peer != self.node.id
+            && map.active_level() >= Level::FOURTH
+            && (behind.count() > 1 || keeps_missing)
     }
 }
