@@ -22,16 +22,27 @@ pub enum Direction {
     Out,
 }
 
-/// One disk's limit on copies in each [`Direction`], for use while its node has a backlog.
+/// One disk's limits on copies.
 #[derive(Default)]
-pub struct CopyThrottle([RateLimiter; 2]);
+pub struct CopyThrottle {
+    /// For each [`Direction`], while its node has a backlog.
+    in_backlog: [RateLimiter; 2],
+    without_slack: RateLimiter,
+}
 
 impl CopyThrottle {
     /// How long a copy of `bytes` has to wait for those before it.
     pub fn delay(&self, direction: Direction, bytes: u64, now: Instant) -> Option<Duration> {
         let seconds = (bytes + COPY_OVERHEAD_BYTES) as f64 / BACKLOG_COPY_BYTES_PER_SECOND as f64;
         let cost = Duration::from_secs_f64(seconds);
-        self.0[direction as usize].delay(cost, cost, now)
+        self.in_backlog[direction as usize].delay(cost, cost, now)
+    }
+
+    /// How long a long copy rests after so many `bytes`, if the disk has no slack. It has waited its
+    /// turns before it began, and could now take all free extents at once.
+    pub fn rest_without_slack(&self, bytes: u64, now: Instant) -> Option<Duration> {
+        let cost = Duration::from_secs_f64(bytes as f64 / LONG_COPY_BYTES_PER_SECOND as f64);
+        self.without_slack.delay(cost, Duration::ZERO, now)
     }
 }
 
@@ -44,12 +55,6 @@ impl Intake {
     pub fn slack_of_flash(area_bytes: u64, backlog_percent: u8) -> u64 {
         let percent = INTAKE_BACKLOG_PERCENT.saturating_sub(backlog_percent);
         area_bytes * u64::from(percent) / 100 * FLASH_SLACK_WEIGHT
-    }
-
-    /// How long a copy that is under way rests after so many `bytes`, if its disk has no slack. A long
-    /// one has waited its turns before it began, and could take all free extents at once.
-    pub fn rest_without_slack(bytes: u64) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / LONG_COPY_BYTES_PER_SECOND as f64)
     }
 
     /// Waits until `bytes` may come. Each turn is charged by what `slack_bytes` gives when it begins.
@@ -80,5 +85,12 @@ mod tests {
             copied_mib += 1;
         }
         assert!((130..=150).contains(&copied_mib), "{copied_mib}");
+    }
+
+    #[test]
+    fn long_copies_to_a_disk_with_no_slack_share_one_rate() {
+        let throttle = CopyThrottle::default();
+        let rests = [0; 3].map(|_| throttle.rest_without_slack(1 << 20, Instant::default()));
+        assert_eq!(rests, [1, 2, 3].map(|seconds| Some(Duration::from_secs(seconds))));
     }
 }

@@ -185,7 +185,7 @@ pub const INTAKE_BACKLOG_PERCENT: u8 = 50;
 pub const FLASH_SLACK_WEIGHT: u64 = 2;
 /// It takes in this much with no slack at all, so that a rebuild ends even on an overloaded disk.
 pub const LEAST_INTAKE_BYTES_PER_SECOND: u64 = 256 << 10;
-/// A long copy that has begun then goes on at this rate. Its source keeps the object open meanwhile.
+/// Long copies that have begun then share this rate. Their sources keep the objects open meanwhile.
 pub const LONG_COPY_BYTES_PER_SECOND: u64 = 1 << 20;
 /// A long object waits for so much at a time, in turns with the others.
 pub const INTAKE_TURN_BYTES: u64 = 4 << 20;

@@ -18,7 +18,7 @@ use super::{Handler, Replica};
 use crate::entry::holds;
 use crate::message::{Op, Refusal, Reply, Response, length};
 use crate::pieces::is_retagged;
-use crate::policy::{Cost, Intake};
+use crate::policy::Cost;
 use crate::route::Route;
 use crate::{Body, ByteRange, key};
 
@@ -248,9 +248,8 @@ impl Replica {
                     while let Some(blocks) = self.gaps.next_blocks(key, &mut body).await? {
                         let bytes = length(&blocks);
                         upload.append(blocks).await?;
-                        let may_wait = body.priority() == Priority::Background && store.seeks();
-                        if may_wait && !body.unread().is_empty() && store.slack_bytes() == 0 {
-                            self.node.env.runtime.sleep(Intake::rest_without_slack(bytes)).await;
+                        if body.priority() == Priority::Background && !body.unread().is_empty() {
+                            self.rest_if_short_of_room(store, bytes).await;
                         }
                     }
                     upload
@@ -266,6 +265,16 @@ impl Replica {
             Box::new(move |store, header| store.put_at(priority, header, whole))
         };
         Ok(Staged { stat, header, commit })
+    }
+
+    /// For between the windows of a copy that nobody waits for.
+    async fn rest_if_short_of_room(&self, store: &Handle, bytes: u64) {
+        if store.seeks()
+            && store.slack_bytes() == 0
+            && let Some(rest) = self.copy_throttle.rest_without_slack(bytes, self.node.now())
+        {
+            self.node.env.runtime.sleep(rest).await;
+        }
     }
 
     /// The same with the bytes of `own`, which this disk has under `key`.
