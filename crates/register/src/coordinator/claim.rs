@@ -552,7 +552,8 @@ impl<'a> Proposer<'a> {
     async fn seek_puts_above(&self, version: Version) -> Result<Option<Surfaced>, Error> {
         // Below that level a put that was sent again looks failed anyway.
         let is_due = self.coordinator.node.peek_map().active_level() >= Level::FOURTH;
-        match is_due && self.coordinator.obeys(Rule::FailedPutsBeforeEachBirth) {
+        let rules = [Rule::FailedPutsBeforeEachBirth, Rule::SettleBeforeConditions];
+        match is_due && rules.into_iter().all(|it| self.coordinator.obeys(it)) {
             true => self.coordinator.surface(self.key, Sought::PutsAbove(version)).await.map(Some),
             false => Ok(None),
         }
