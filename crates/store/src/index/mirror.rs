@@ -83,12 +83,20 @@ pub fn half_bytes(geometry: &Geometry) -> u32 {
 }
 
 /// Appends to index extents.
-#[derive(Default)]
 pub struct IndexStream {
+    /// Of its writes from now on.
+    pub priority: Priority,
     /// Where `unwritten` goes.
     place: Option<Place>,
     unwritten: Vec<u8>,
     written: Dependency,
+}
+
+impl Default for IndexStream {
+    fn default() -> Self {
+        let (place, unwritten, written) = Default::default();
+        Self { priority: Priority::Background, place, unwritten, written }
+    }
 }
 
 impl IndexStream {
@@ -111,19 +119,19 @@ impl IndexStream {
             Some(place) => place,
             None if medium.extents.free_count() <= leave_free => return None,
             None => {
-                self.write_out(medium, Priority::Background);
+                self.write_out(medium);
                 *self.place.insert(Place::start_of(medium.extents.allocate(Role::Index)?))
             }
         };
         self.unwritten.extend_from_slice(bytes);
         if self.unwritten.len() >= STRETCH_BYTES as usize {
-            self.write_out(medium, Priority::Background);
+            self.write_out(medium);
         }
         Some(Mirrored::to(place, bytes))
     }
 
     /// Writes what has been appended. Returns the dependency of all that the stream ever took.
-    pub fn write_out<R>(&mut self, medium: &mut Medium<R>, priority: Priority) -> Dependency {
+    pub fn write_out<R>(&mut self, medium: &mut Medium<R>) -> Dependency {
         if let Some(place) = self.place.filter(|_| !self.unwritten.is_empty()) {
             let padded = medium.geometry.round_up(self.unwritten.len() as u32);
             let mut buffer = Buffer::with_capacity(padded as usize);
@@ -131,7 +139,7 @@ impl IndexStream {
             buffer.resize(padded as usize);
             let data = buffer.freeze();
             for place in [place, place.plus(half_bytes(&medium.geometry))] {
-                let copy = medium.write_index(place, data.clone(), priority);
+                let copy = medium.write_index(place, data.clone(), self.priority);
                 self.written = medium.scheduler.and(self.written, copy);
             }
             self.place = Some(place.plus(padded));

@@ -206,6 +206,7 @@ impl Store {
         let Self { checkpoints, medium, index, index_stream, .. } = self;
         let checkpoint =
             checkpoints.running.as_mut().filter(|running| !running.superblock_written)?;
+        index_stream.priority = priority;
         checkpoint.builder.store(index_stream, medium, &mut index.cache, 0)?;
         checkpoint.builder.finished.then_some(())?;
         if let Some(Summary(bytes)) = checkpoint.summary.take()
@@ -231,7 +232,7 @@ impl Store {
             .chain(self.compactions.extents_in_use())
             .collect();
 
-        let written = index_stream.write_out(medium, priority);
+        let written = index_stream.write_out(medium);
         let scheduler = &mut medium.scheduler;
         let abandoned = scheduler
             .edge(Edge::AbandonedCompactionBeforeSuperblock, self.compactions.abandoned_writes);

@@ -221,11 +221,11 @@ impl Store {
         let compaction = compactions.get(walk);
         let leave_free = if compaction.shares_last_extent { 0 } else { for_checkpoints };
         let stream = compaction.own_stream.as_mut().unwrap_or(index_stream);
+        stream.priority = Priority::Background;
         let stored =
             compaction.builder.store(stream, medium, &mut index.cache, leave_free).is_some();
         if !stored || (compaction.builder.finished && compaction.written.is_none()) {
-            let written =
-                *compaction.written.insert(stream.write_out(medium, Priority::Background));
+            let written = *compaction.written.insert(stream.write_out(medium));
             medium.scheduler.want(written);
         }
         let scheduler = &medium.scheduler;

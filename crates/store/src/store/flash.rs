@@ -188,7 +188,7 @@ impl Store {
                 && extents.free_count() < self.watermarks().low.max(extents.resetting))
     }
 
-    /// Of a checkpoint's last writes. They follow one another, and two lie at the ends of the disk, so in
+    /// Of a checkpoint's writes. They follow one another, and two lie at the ends of the disk, so in
     /// the background a busy hard disk takes seconds over them. With flash, all new room waits for that.
     pub(super) fn checkpoint_priority(&self) -> Priority {
         let Some(area) = self.flash.named.filter(|_| self.seeks()) else {
