@@ -66,6 +66,15 @@ fn a_crowd_of_uploads_is_served_or_told_to_slow_down() {
 }
 
 #[test]
+fn small_puts_that_full_disks_cannot_take_from_their_flash_are_told_to_slow_down() {
+    let report = run("--size 32KiB..128KiB --popularity uniform --mix 120,68,0 --disks 1 \
+         --disk-gib 1 --extent-mib 4 --full 75 --age-turnovers 1 --flash-log 10 --no-scrub \
+         --no-retries --phase 40x5 --phase 200x20");
+    assert_eq!(report.matches("as overload, 0 failed").count(), 2, "{report}");
+    assert!(report.contains("disk_shed_calls"), "{report}");
+}
+
+#[test]
 fn with_the_log_on_flash_commits_take_none_of_the_platters_time() {
     let report = run("--size 4KiB..512KiB --disks 1 --disk-gib 2 --full 5 --flash-log 10 \
          --phase 60x10 --phase 60x10");

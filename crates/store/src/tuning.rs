@@ -215,6 +215,8 @@ pub const LONG_GET_WAIT: Duration = Duration::from_millis(15);
 /// On a disk that is short of room, garbage collection's deadlines are so many times shorter. It may
 /// then take about a quarter of a busy disk's time.
 pub const ROOM_URGENCY: u32 = 2;
+/// The same once writers wait for that room. Gets are then shed, where those writers would time out.
+pub const NO_ROOM_URGENCY: u32 = 8;
 /// Overdue runs that clients wait for are this far apart, and those of old bodies less, down to this.
 pub const AWAITED_GAP: Duration = Duration::from_millis(120);
 pub const LEAST_BODY_GAP: Duration = Duration::from_millis(60);

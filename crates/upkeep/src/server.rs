@@ -147,4 +147,8 @@ impl Service for Server {
     fn has_hard_disk(&self) -> bool {
         self.replicas.load().values().any(|replica| replica.store.seeks())
     }
+
+    fn has_flash_backlog(&self) -> bool {
+        self.replicas.load().values().any(|replica| replica.store.flash_backlog_percent() > 0)
+    }
 }

@@ -52,6 +52,9 @@ pub trait Service: Send + Sync {
 
     /// Whether a disk that seeks is served here.
     fn has_hard_disk(&self) -> bool;
+
+    /// Whether one has a log on flash that waits to be emptied.
+    fn has_flash_backlog(&self) -> bool;
 }
 
 /// What all parts of one node share.
@@ -285,6 +288,12 @@ impl Node {
     /// Whether it serves a disk that seeks. Its peers then probably do too.
     pub fn has_hard_disk(&self) -> bool {
         self.service.get().and_then(Weak::upgrade).is_some_and(|service| service.has_hard_disk())
+    }
+
+    /// Whether commits pile up, and the likely cause is that disks cannot empty their flash.
+    pub fn commits_wait_for_flash(&self) -> bool {
+        self.admission.commits.has_piled_up(|| self.now())
+            && self.service.get().and_then(Weak::upgrade).is_some_and(|it| it.has_flash_backlog())
     }
 
     /// Asks `node` a question of upkeep.

@@ -99,6 +99,9 @@ pub const RELAPSE_HASTE: u32 = 3;
 pub const BODY_WINDOWS: u64 = 3;
 /// It never has more streamed bodies waiting than this. A window of each is a second or two of its work.
 pub const MOST_STREAMS: u64 = 80;
+/// Nor more first reads than this, which are two seconds of its work. In a steep surge, the last ones would
+/// time out before the first had waited long enough to show it.
+pub const MOST_FIRST_READS: u64 = 200;
 /// A put that it has admitted counts as one until it comes, or for this long.
 pub const PROMISE_TIME: Duration = ms(100);
 /// It refuses large puts while so much of its log's flash waits to be emptied. With more, the small
@@ -106,6 +109,11 @@ pub const PROMISE_TIME: Duration = ms(100);
 /// full for a moment.
 pub const SHED_BACKLOG_PERCENT: u8 = 80;
 pub const BACKLOG_PATIENCE: Duration = ms(2000);
+/// Small puts ask their disks too for so long after one was late. Room comes by the extent, so with less
+/// they would pile up again between two.
+pub const SMALL_LATE_TIME: Duration = ms(3000);
+/// Small puts ask their disks too while more commits wait than are served in a second, and more than this.
+pub const LEAST_PILE: u64 = 8;
 /// A node of flash asks disks before a put of one window while its commits take over one part in so many of their
 /// latency limit. A busy hard disk puts them off for longer, and flash is spared the round trip.
 pub const SLOW_SHARE: u32 = 4;

@@ -1,4 +1,4 @@
-//! Refusing a large put before any of it is sent, if it needs a hard disk that is overloaded.
+//! Refusing a put before any of it is sent, if it needs a hard disk that is overloaded.
 //!
 //! A member cannot refuse the put itself. The others would take it, and that one would fall behind.
 
@@ -15,12 +15,18 @@ use crate::{Error, Registers};
 impl Registers {
     /// Asks the members. A put of one window is spared that if this node has no hard disk, and its commits
     /// have lately been quick. Those alone say nothing, as a busy hard disk's log may be on flash.
+    /// A small put asks only when to refuse the large ones has not been enough.
     pub async fn require_disk_time(&self, key: &Key, size_bytes: u64) -> Result<(), Error> {
         let node = &self.node;
-        if size_bytes > node.config.window_bytes / LARGE_SHARE
-            && (node.admission.commits.is_slow()
-                || size_bytes > node.config.window_bytes
-                || node.has_hard_disk())
+        let asks = match size_bytes > node.config.window_bytes / LARGE_SHARE {
+            true => {
+                node.admission.commits.is_slow()
+                    || size_bytes > node.config.window_bytes
+                    || node.has_hard_disk()
+            }
+            false => node.commits_wait_for_flash(),
+        };
+        if asks
             && let Ok(route) = node.route(key)
             && Box::pin(self.needs_overloaded_disk(&route)).await
         {

@@ -17,6 +17,10 @@ impl Handler<'_> {
 
     /// The same for `op`, if it is of a large put. A streamed body is mostly written at its commit.
     pub(super) fn queue_write(&self, op: &Op) -> Option<Queued<'_>> {
+        let (store, load) = (&self.replica.store, &self.replica.load);
+        if store.seeks() && matches!(op, Op::Commit { .. }) {
+            load.note_backlog(store.flash_backlog_percent(), self.node.now());
+        }
         let is_large = length(op.blocks()) > self.node.config.window_bytes / LARGE_SHARE;
         let (queued, is_first) = match op {
             Op::Commit { content: Content::Object { body: Source::Streamed(_), .. }, .. } => {

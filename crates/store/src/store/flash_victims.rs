@@ -16,14 +16,21 @@ use crate::tuning::URGENT_BACKLOG_PERCENT;
 
 impl Store {
     /// How much of the flash waits to be emptied, of what the log does not hold anyway. With no free
-    /// extent it is all.
+    /// extent it is all, and so it is while writers wait for the platter's room.
     pub fn flash_backlog_percent(&self) -> u8 {
         let extents = &self.medium.extents;
         match extents.open_flash {
             0 => 0,
-            _ if extents.free_flash().next().is_none() => 100,
+            _ if extents.free_flash().next().is_none() || self.is_out_of_room() => 100,
             all => (self.filled_flash().count() as u32 * 100 / (all - 3)).min(100) as u8,
         }
+    }
+
+    /// Whether writers wait as the platter could not take what they would put on flash.
+    pub(super) fn is_out_of_room(&self) -> bool {
+        self.medium.extents.open_flash > 0
+            && self.queues.waiting_count() > 0
+            && !self.has_room_for_flash()
     }
 
     pub(super) fn is_flash_urgent(&self) -> bool {

@@ -110,6 +110,7 @@ impl Store {
     pub(super) fn advance_gc(&mut self) -> bool {
         self.gc_loan = self.gc_loan.filter(|_| !self.has_room(Need::Record));
         self.adapt_headroom();
+        self.medium.scheduler.note_wait_for_room(self.is_out_of_room());
         let mut progressed = false;
         while self.apply_move() {
             progressed = true;

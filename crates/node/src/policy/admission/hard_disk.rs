@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 
 use crate::policy::tuning::{
     BACKLOG_PATIENCE, DISK_SHED_TIME, FIRST_READ_DEPTH, FIRST_READ_PATIENCE, GIVE_WAY_DEPTH,
-    LARGE_DEPTH, LARGE_PATIENCE, MOST_STREAMS, PILED_WRITES, PROMISE_TIME, RELAPSE_HASTE,
-    RELAPSE_TIME, SHED_BACKLOG_PERCENT, STALL_PATIENCE,
+    LARGE_DEPTH, LARGE_PATIENCE, MOST_FIRST_READS, MOST_STREAMS, PILED_WRITES, PROMISE_TIME,
+    RELAPSE_HASTE, RELAPSE_TIME, SHED_BACKLOG_PERCENT, STALL_PATIENCE,
 };
 use crate::{Config, Instant};
 
@@ -77,18 +77,18 @@ impl DiskLoad {
     /// take the time that was to empty it.
     pub fn spares_flash(&self, backlog_percent: u8, now: Instant) -> bool {
         let mut state = self.state.lock();
-        let full = state.flash_full.take().filter(|&(_, last)| now < last + BACKLOG_PATIENCE);
-        if backlog_percent < SHED_BACKLOG_PERCENT {
-            return false;
-        }
-        let since = full.map_or(now, |(since, _)| since);
-        state.flash_full = Some((since, now));
+        let Some(since) = state.note_backlog(backlog_percent, now) else { return false };
         let has_refused = state.spared_flash_at.is_some_and(|at| now < at + RELAPSE_TIME);
         let refuses = has_refused || now >= since + BACKLOG_PATIENCE;
         if refuses {
             state.spared_flash_at = Some(now);
         }
         refuses
+    }
+
+    /// Any write shows for how long the flash has been full, and not only a put that asks first.
+    pub fn note_backlog(&self, backlog_percent: u8, now: Instant) {
+        self.state.lock().note_backlog(backlog_percent, now);
     }
 
     /// A put that it may have admitted has come.
@@ -99,6 +99,9 @@ impl DiskLoad {
     /// Whether to begin a request that will bring such `work`. `gc_lags` is asked only in an overload.
     pub fn admits(&self, work: Work, now: Instant, gc_lags: impl FnOnce() -> bool) -> bool {
         let mut state = self.state.lock();
+        if work == Work::FirstRead && state.queued[work as usize] >= MOST_FIRST_READS {
+            return false;
+        }
         let refuses =
             state.sheds_until.is_some_and(|until| now < until) && !state.has_room(work, gc_lags);
         if refuses {
@@ -109,6 +112,14 @@ impl DiskLoad {
 }
 
 impl State {
+    /// Since when the flash has been nearly full, if it is.
+    fn note_backlog(&mut self, backlog_percent: u8, now: Instant) -> Option<Instant> {
+        let full = self.flash_full.take().filter(|&(_, last)| now < last + BACKLOG_PATIENCE);
+        let since = full.map_or(now, |(since, _)| since);
+        self.flash_full = (backlog_percent >= SHED_BACKLOG_PERCENT).then_some((since, now));
+        self.flash_full.map(|_| since)
+    }
+
     /// Keeps a place for a put, if there is one.
     fn promise(&mut self, now: Instant) -> bool {
         while self.promised.pop_front_if(|since| *since + PROMISE_TIME <= now).is_some() {}
@@ -208,6 +219,12 @@ mod tests {
             assert!(finished >= 3500 && longest < Config::default().quorum_timeout, "{longest:?}");
             assert!((29_900..=30_000).contains(refusals.last().unwrap()));
         }
+    }
+
+    #[test]
+    fn no_first_read_times_out_in_a_surge_of_four_times_what_the_disk_can_do() {
+        let (finished, longest, _) = serve(Work::FirstRead, |_| 4, |_| true);
+        assert!(finished == 4000 && longest < Config::default().quorum_timeout, "{longest:?}");
     }
 
     #[test]

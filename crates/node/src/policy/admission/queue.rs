@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use super::detector::{OverloadDetector, Phase, Tick};
 use crate::policy::StallClock;
 use crate::policy::tuning::{
-    BACKLOG_LENGTH, LARGE_SHARE, LATENCY_SAMPLES, REQUESTS_PER_WINDOW, SLOW_SHARE, TICK,
+    BACKLOG_LENGTH, LARGE_SHARE, LATENCY_SAMPLES, LEAST_PILE, REQUESTS_PER_WINDOW, SLOW_SHARE,
+    SMALL_LATE_TIME, TICK,
 };
 use crate::{Config, Instant};
 
@@ -28,6 +29,8 @@ pub struct RequestQueue {
     slow_until_us: AtomicU64,
     /// The longest wait of such a request, since the last time without any.
     longest_wait_us: AtomicU64,
+    /// The same as `slow_until_us` for small requests alone, and for a shorter time.
+    small_late_until_us: AtomicU64,
     /// `slow_until_us` as of the last refusal. Until then the queue sheds whenever it is full.
     limited_until_us: AtomicU64,
     /// After so long without an answer, a request that finds no room is kept waiting for one.
@@ -148,6 +151,18 @@ impl RequestQueue {
         self.is_slow.load(Relaxed)
     }
 
+    /// Whether a small request has lately waited as long as through a stall.
+    pub fn is_late_with_small(&self, now: Instant) -> bool {
+        micros(now) < self.small_late_until_us.load(Relaxed)
+    }
+
+    /// Whether it would take over a second to get through what it has.
+    pub fn has_piled_up(&self, now: impl Fn() -> Instant) -> bool {
+        // The rate is as of the last answer.
+        self.length() > LEAST_PILE
+            && (self.length() > self.served_per_second() || self.stall.silence(now()) > 4 * TICK)
+    }
+
     pub fn is_long(&self) -> bool {
         self.length() > BACKLOG_LENGTH
     }
@@ -207,6 +222,9 @@ impl RequestQueue {
 impl Slot<'_> {
     /// The phase has succeeded. One that fails says nothing about how fast the rest are.
     pub fn served(self, now: Instant) {
+        if self.weight == 1 && self.has_waited_long(now) {
+            self.queue.small_late_until_us.store(micros(now + SMALL_LATE_TIME), Relaxed);
+        }
         if self.count(now) || self.has_waited_long(now) {
             let longest = self.queue.longest_wait(now).max(now - self.joined);
             self.queue.longest_wait_us.store(longest.as_micros() as u64, Relaxed);

@@ -20,8 +20,8 @@ use crate::tuning::{
     AGE_BONUS, AWAITED_GAP, BACKGROUND_BYTES, BACKGROUND_DEADLINE, BACKGROUND_RUNS, BODY_DEADLINE,
     BULK_DEADLINE, CANDIDATES, COPY_AGEING, COPY_HANDICAP, FIRST_READ_WAIT, FOLLOWING_BONUS,
     FOLLOWING_BYTES, GATHER_BYTES, GATHER_HANDICAP, GC_DEADLINE, HANDICAP, LATE_PERCENT,
-    LAZY_DEADLINE, LEAST_BODY_GAP, ROOM_URGENCY, SCRUB_DEADLINE, SCRUB_HANDICAP, STARVING_AFTER,
-    YIELDING_GAP,
+    LAZY_DEADLINE, LEAST_BODY_GAP, NO_ROOM_URGENCY, ROOM_URGENCY, SCRUB_DEADLINE, SCRUB_HANDICAP,
+    STARVING_AFTER, YIELDING_GAP,
 };
 
 /// The classes of long runs, how long each may be passed over, and what is added to its seeks.
@@ -220,5 +220,9 @@ impl Elevator {
 
 /// How many times shorter than usual the waits of `queue` are.
 fn urgency(queue: &Queue) -> u32 {
-    if queue.makes_room() { ROOM_URGENCY } else { 1 }
+    match (queue.is_awaited, queue.makes_room()) {
+        (true, _) => NO_ROOM_URGENCY,
+        (_, true) => ROOM_URGENCY,
+        _ => 1,
+    }
 }
