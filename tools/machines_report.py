@@ -8,7 +8,7 @@ import json
 import sys
 from collections import Counter
 from pathlib import Path
-from statistics import mean
+from statistics import mean, median
 from typing import Any
 
 from steady_load import Second, quantile_ms
@@ -16,7 +16,7 @@ from steady_load import Second, quantile_ms
 LIMITS_MS = {"get": 50, "put": 100}
 COLUMNS = (
     " seconds  a second  failed  p99: get   put  longest | cores: node  server  client  most stolen"
-    " | packets/s  resent | most ms: late  flush | etcd calls/s"
+    " | packets/s  resent | round trip: server  client | most ms: late  flush | etcd calls/s"
 )
 
 
@@ -56,7 +56,9 @@ class Run:
             f"{first:3} to {end:<3}{sent.requests / (end - first):8.0f} {sent.failures.total():7} {get:9.1f} {put:5.0f}"
             f" {max(quantile_ms(it, 1) for it in sent.latencies.values()):8.0f} | {mean(means('node', 'servers')):11.2f}"
             f" {mean(means('busy', 'servers')):7.2f} {mean(means('busy', 'clients')):7.2f} {max(means('stolen')):12.2f} |"
-            f" {mean(means('packets', 'servers')):9.0f} {mean(means('resent', 'servers')):7.1f} | {late:13.0f} {flush:6.0f} |"
+            f" {mean(means('packets', 'servers')):9.0f} {mean(means('resent', 'servers')):7.1f} |"
+            f" {median(means('round_trip_ms', 'servers')):18.1f} {median(means('round_trip_ms', 'clients')):7.1f} |"
+            f" {late:13.0f} {flush:6.0f} |"
             f" {sum(means('etcd_calls', 'members')):12.0f}"
         )
 

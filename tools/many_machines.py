@@ -111,7 +111,8 @@ class Machine:
         if self.role == "servers":
             (self.folder / self.name).mkdir()
             self.start_node("--format")
-        elif self.me == self.options.clients[0]:
+        elif self.role == "clients":
+            wait_until("every node is ready", lambda: all(passes(it, "ready") for it in self.options.servers))
             wait_until("the cluster is whole", lambda: passes(self.options.servers[0], "whole"))
 
     def start_node(self, *flags: str) -> None:
@@ -223,7 +224,8 @@ class Machine:
 
     def watch(self) -> None:
         options = self.options
-        watch = Watch(self.folder / f"{self.name}.flushed", self.pid_file, self.me if self.role == "members" else None)
+        others = [it for it in self.loaded_servers().values() if it != self.me]
+        watch = Watch(self.folder / f"{self.name}.flushed", self.pid_file, self.me if self.role == "members" else None, others)
         self.sleep_until(0)
         seconds = [watch.until(options.at + second + 1) for second in range(options.seconds)]
         (options.out / "machine.json").write_text(json.dumps({"name": self.name, "role": self.role, "seconds": seconds}))
