@@ -215,7 +215,7 @@ class Machine:
             wait_until("the rack before stops", lambda: not passes(earlier[0], "ready"), options.seconds)
             wait_until("the rack before is back", lambda: all(passes(it, "ready") for it in earlier))
         self.admin(self.name, "maintenance", self.name, "--for=30m")
-        self.admin(self.name, "safe-to-stop", f"--zone=rack{rack}", "--etcd-stays", "--wait=60s")
+        self.admin(self.name, "safe-to-stop", f"--zone=rack{rack}", "--etcd-stays", f"--wait={options.seconds}s")
         self.note(f"rack {rack} stops")
         self.stop_node(signal.SIGTERM)
         self.start_node()

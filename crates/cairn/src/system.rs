@@ -105,7 +105,7 @@ pub fn file_limit() -> usize {
 /// keep all that it needed for reading and saving a large map.
 pub async fn keep_returning_memory() {
     loop {
-        tokio::time::sleep(Duration::from_secs(5)).await;
+        crate::nap::nap(Duration::from_secs(5)).await;
         mimalloc::collect(false);
     }
 }

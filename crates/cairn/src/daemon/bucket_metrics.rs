@@ -71,7 +71,7 @@ impl Metrics {
         self.registry().register_collector(Box::new(Totals(latest.clone())));
         self.private.lock().register_collector(Box::new(EachBucket(latest.clone())));
         loop {
-            tokio::time::sleep(host.quota_period() * PERIODS).await;
+            crate::nap::nap(host.quota_period() * PERIODS).await;
             let usage = if host.is_controller() { host.usage().await } else { None };
             *latest.lock() = usage.map(|it| Figures::of(&host.node().map(), &it));
         }

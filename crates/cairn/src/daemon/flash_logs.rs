@@ -17,6 +17,8 @@ use super::Daemon;
 use crate::system;
 
 const TEND_EVERY: Duration = Duration::from_millis(250);
+/// With no log on flash, there is only a disk to notice that opens with one.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A flash that hangs must not keep the process from ending.
 const LAST_TURN_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -51,7 +53,9 @@ impl Daemon {
                     host.set_outside_problems("flash logs", problems.clone());
                 }
                 logged = problems;
-                std::thread::sleep(TEND_EVERY);
+                let has_flash = self.config.storage.wants_flash_logs()
+                    || self.open_devices().iter().any(|it| it.flash_file().is_some());
+                std::thread::sleep(if has_flash { TEND_EVERY } else { LOOK_EVERY });
             }
         };
         std::thread::Builder::new().name("flash-logs".into()).spawn(work)?;

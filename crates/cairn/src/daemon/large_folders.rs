@@ -48,7 +48,7 @@ impl Daemon {
                 }
             }
             *self.large_folders.lock() = found;
-            tokio::time::sleep(LOOK_EVERY.max(began.elapsed() * REST_AFTER_READING)).await;
+            crate::nap::nap(LOOK_EVERY.max(began.elapsed() * REST_AFTER_READING)).await;
         }
     }
 }
