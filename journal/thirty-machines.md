@@ -16,3 +16,6 @@ The last try, in commit 7bd63bcb, answered nothing: the hosts were overcommitted
 Ten servers of four cores held the limits at that rate only while no host withheld more than about one of those cores. A server needs 2.4, the tunnels included. So the thirty get eight cores each, and ten of them are tried first.
 
 That guess was wrong: one server of eight cores got 1.3 of them, for minutes on end. So the thirty have four cores again, and are the quietest of a third more machines, by the time that is stolen from a program that is not Cairn. The others are given back at once.
+
+Those thirty missed the limits with no fault, at every rate. Two runs at the full rate were lost to faults of the script, and the rolling restart outlasted its load. So one more fleet of that size answers what is left: **at the full rate, does any request fail through the faults, and is the record linearizable?**
+It has twelve clients for eight, and the day's cuts in processor time. It also tries disks in memory, which spare the hosts. 150 machines are not borrowed unless it holds the limits.

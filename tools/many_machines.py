@@ -164,7 +164,7 @@ class Machine:
         report, history, verified = (self.folder / f"{self.name}.{it}" for it in ("report", "bench", "verify"))
         with contextlib.ExitStack() as stack:
             common = [*(self.start_balancer(stack) if options.balance or options.restart else self.target()), f"--duration={options.seconds}s"]
-            command = ["cairn", "bench", *common, "--size=4KiB", "--keep", "--connections=8192", f"--start-at={options.at}"]
+            command = ["cairn", "bench", *common, "--size=4KiB", "--keep", f"--start-at={options.at}"]
             command += [f"--objects={self.my_share(options.objects)}", f"--rate={self.my_share(options.rate)}"]
             bench = subprocess.Popen([*command, f"--json={report}", f"--history={history}"])
             statuses = []
