@@ -84,10 +84,22 @@ impl Coordinator {
         address: impl Into<Address<'_>>,
         read: Read,
     ) -> Result<(Object, Option<Bytes>), Error> {
-        let address = address.into();
+        self.get_with_tags_unless(bucket, address.into(), read, |_| false).await
+    }
+
+    /// The same in one read, if the object's metadata says that it `has_own_tags`.
+    pub async fn get_with_tags_unless(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        address: Address<'_>,
+        read: Read,
+        has_own_tags: fn(&[u8]) -> bool,
+    ) -> Result<(Object, Option<Bytes>), Error> {
         let key = key::object(bucket, address.name)?;
         let mut object = self.get(bucket, address, read).await?;
-        while object.info.version_id == VersionId::Null {
+        while object.info.version_id == VersionId::Null
+            && (object.has_outdated_tags || !has_own_tags(&object.metadata))
+        {
             let (before, tags) =
                 (object.info, alone::allowed(self.tags_apart(&key, &object.info)).await?);
             // Meanwhile they may have been swept with their object, or have come into doubt with it.
