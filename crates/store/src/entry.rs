@@ -214,6 +214,11 @@ impl Entry {
         crate::codec::decode(value)
     }
 
+    /// Whether it would be decoded as one. Its first byte says which [form](Stored) it has.
+    pub fn is_tombstone(value: &[u8]) -> bool {
+        value.first() == Some(&0)
+    }
+
     /// Whether a value that was read from disk can be used.
     pub fn is_plausible(value: &[u8], geometry: &Geometry) -> bool {
         value.is_empty()

@@ -1,8 +1,10 @@
 //! Listings of current versions, among many markers and while others delete versions by id.
 
+use std::ops::Range;
 use std::pin::pin;
 
 use cairn_map::Versioning::Enabled;
+use cairn_map::{Change, Disk, DiskId, Grade, PartitionId, Synced};
 use cairn_store::{Attributes, Geometry, Header, Version};
 use futures::future::{Either, join, select, try_join_all};
 use tokio::time::sleep;
@@ -116,6 +118,60 @@ async fn a_folder_is_listed_once_though_its_first_name_goes_before_the_second_lo
             assert_eq!(root(&stage, 1).await.unwrap(), folders[..1]);
         }
     }
+}
+
+/// Has the floor pass all that has been written.
+async fn settle(stage: &Stage) {
+    let (map, partition) = (|| stage.nodes[0].node.map(), PartitionId(0));
+    stage.change(Change::Fence { partition, epoch: map().members(partition).unwrap().epoch }).await;
+    let seal = map().epoch();
+    stage.change(Change::Seal { partition, seal }).await;
+    for disk in [1, 2, 3].map(DiskId) {
+        let (map, sources) = (map(), [1, 2, 3].map(DiskId).into_iter().filter(|&it| it != disk));
+        let (began, sources, grade) = (map.epoch(), sources.collect(), Grade::Synced);
+        let synced = vec![Synced { partition, began, sources, grade, seal }];
+        let &Disk { opened_at, stamp, .. } = map.seated(disk);
+        stage.change(Change::FinishRound { disk, opened_at, stamp, synced }).await;
+    }
+    assert_eq!(map().partition(partition).unwrap().floor, seal);
+    stage.client.node.refresh().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn disks_pass_over_settled_markers_by_themselves() {
+    let (stage, name) = (enabled().await, |number: usize| format!("{number:04}"));
+    let mut markers = Vec::new();
+    for number in 0..1500 {
+        add(&stage, &name(number)).await;
+        markers.push(hide(&stage, &name(number)).await);
+    }
+    let rounds = async |limit, expected: &[usize]| {
+        stage.calls("").await;
+        assert_eq!(root(&stage, limit).await, Ok(expected.iter().copied().map(name).collect()));
+        stage.calls("Scan").await.len() / 3
+    };
+    let before = [rounds(100, &[]).await, rounds(1, &[]).await];
+    settle(&stage).await;
+    assert_eq!([before, [rounds(100, &[]).await, rounds(1, &[]).await]], [[3, 5], [1, 3]]);
+    remove(&stage, &markers[700]).await;
+    add(&stage, &name(1400)).await;
+    rounds(100, &[700, 1400]).await;
+    rounds(1, &[700]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_only_some_members_leave_out_is_looked_at_in_full() {
+    let stage = enabled().await;
+    let (_, id) = add(&stage, "k").await;
+    hide(&stage, "k").await;
+    settle(&stage).await;
+    // The third has lost the marker unnoticed.
+    let null = key::object(&stage.bucket, "k").unwrap();
+    let Range { start, end } = key::versions_of(&null);
+    let (marker, stat) = stage.store(3).scan(start, Some(end), 1).await.unwrap().entries.remove(0);
+    assert!(marker != key::register(&null, id));
+    stage.store(3).forget(marker, stat.version).await.unwrap();
+    assert_eq!(root(&stage, 10).await, Ok(Vec::new()));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,11 +1,12 @@
 use std::collections::BTreeSet;
 
-use cairn_map::{Change, DiskId};
+use cairn_map::{Change, DiskId, PartitionId};
+use cairn_store::Version;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::stage::{Stage, body};
 use super::world::Fate;
-use crate::{Error, ListQuery, Runtime};
+use crate::{Error, ListQuery, Runtime, key};
 
 /// Eight partitions on five disks.
 async fn spread() -> Stage {
@@ -144,11 +145,75 @@ async fn large_folders_are_skipped_not_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn well_disks_keep_their_tombstones_to_themselves() {
+    let stage = spread().await;
+    let live = Vec::from_iter((0..3000).step_by(500).map(|it| format!("{it:04}/kept")));
+    for name in 0..3000 {
+        stage.client.delete(&stage.bucket, &format!("{name:04}/gone")).await.unwrap();
+    }
+    for name in &live {
+        stage.put(name, &body(0, 1)).await.unwrap();
+    }
+    stage.calls("").await;
+    assert_eq!(
+        list_all(&stage, ListQuery { limit: 1000, ..Default::default() }).await,
+        Ok(live.clone())
+    );
+    assert_eq!(stage.calls("").await.len(), 5, "one call to each disk");
+    let query = ListQuery { limit: 1000, ..Default::default() };
+    let versions = stage.client.list_versions(&stage.bucket, &query, None).await.unwrap();
+    assert_eq!((versions.entries.len(), stage.calls("").await.len()), (live.len(), 5));
+    for (limit, delimiter) in
+        [1, 2, 100].into_iter().zip([None, Some("/".into()), Some("/".into())])
+    {
+        let query = ListQuery { limit, delimiter, ..Default::default() };
+        assert_eq!(
+            list_all(&stage, query.clone()).await,
+            Ok(expected(&live.iter().cloned().collect(), &query))
+        );
+    }
+}
+
+/// A delete of "k" that has failed, and is on just these disks.
+async fn with_a_failed_delete(disks: &[u32]) -> Stage {
+    let stage = Stage::new().await;
+    let put = stage.put("k", &body(0, 1)).await.unwrap().version;
+    for &disk in disks {
+        let key = key::object(&stage.bucket, "k").unwrap();
+        stage.store(disk).delete(key, Version { counter: put.counter + 1, ..put }).await.unwrap();
+    }
+    stage
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_is_left_out_only_once_a_silent_member_is_on_record_as_lacking_its_delete() {
+    let stage = with_a_failed_delete(&[1, 2]).await;
+    stage.obstruct(&[(3, "", Fate::Ignored)]);
+    assert_eq!(
+        list_all(&stage, ListQuery { limit: 10, ..Default::default() }).await,
+        Ok(Vec::new())
+    );
+    assert!(stage.is_behind(3));
+}
+
+/// The other two would look the same if they had been restored to before the delete.
+#[tokio::test(start_paused = true)]
+async fn a_member_that_has_left_out_a_tombstone_does_not_bear_out_the_others() {
+    let stage = with_a_failed_delete(&[3]).await;
+    stage.calls("").await;
+    list_all(&stage, ListQuery { limit: 10, ..Default::default() }).await.unwrap();
+    assert!(!stage.calls("Stat").await.is_empty(), "the key was not read");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_listing_over_tombstones_asks_for_longer_pages_only_while_there_is_memory_for_them() {
     let stage = Stage::new().await;
     for name in 0..1000 {
         stage.client.delete(&stage.bucket, &name.to_string()).await.unwrap();
     }
+    // Otherwise the disks would leave them out.
+    stage.change(Change::MarkBehind { disk: DiskId(3), partition: PartitionId(0) }).await;
+    stage.client.node.refresh().await.unwrap();
     let rounds = async || {
         stage.calls("").await;
         let query = ListQuery { limit: 63, ..Default::default() };

@@ -293,11 +293,15 @@ impl Registers {
         limit: usize,
     ) -> Result<Vec<Item>, Error> {
         let (mut items, mut batch) = (Vec::new(), limit.min(MAX_BATCH));
-        let (mut share, mut folds) = (self.long_rounds.share(), true);
+        let (mut share, mut folds, mut only_objects) = (self.long_rounds.share(), true, true);
         while items.len() < limit && !scope.range.is_empty() {
             batch = self.afford(&scope, batch, own_batch(limit), &mut share);
-            let quorum_scan = self.quorum_scan(&scope, batch, folds).await?;
-            if quorum_scan.is_in_doubt(&scope.anchor) && !scope.possibly_stale {
+            let quorum_scan = self.quorum_scan(&scope, batch, folds, only_objects).await?;
+            if quorum_scan.has_left_out_too_much() {
+                tracing::debug!(path = "scan-repeated-with-tombstones");
+                only_objects = false;
+                continue;
+            } else if quorum_scan.is_in_doubt(&scope.anchor) && !scope.possibly_stale {
                 return Err(Error::PossiblyStale);
             }
             let next = self.resolve(&scope, &quorum_scan, folds, &mut items, limit).await?;
@@ -312,6 +316,7 @@ impl Registers {
         scope: &Scope,
         limit: usize,
         folds: bool,
+        only_objects: bool,
     ) -> Result<QuorumScan, Error> {
         let mut attempts = Attempts::new(self, self.node.config.quorum_timeout);
         loop {
@@ -319,7 +324,9 @@ impl Registers {
             let folding = scope.folding.clone().filter(|_| folds);
             let scan =
                 Scan { range: scope.range.clone(), limit, folding, versions: scope.versions };
-            match QuorumScan::take(self, scope, scan, attempts.retries.deadline).await {
+            match QuorumScan::take(self, scope, (scan, only_objects), attempts.retries.deadline)
+                .await
+            {
                 Ok(quorum_scan) => return Ok(quorum_scan),
                 Err(refusal) => attempts.retries.recover(refusal).await?,
             }
@@ -340,8 +347,9 @@ impl Registers {
     ) -> Result<Round, Error> {
         let mut candidates = Vec::new();
         let mut surveyed_from = scope.range.start.clone();
+        let is_surely_absent = quorum_scan.absence_test();
         for (key, seen_alive) in quorum_scan.sightings() {
-            if key >= surveyed_from {
+            if key >= surveyed_from && (seen_alive || !is_surely_absent(&key)) {
                 let witnessed =
                     scope.common_prefix(&key).filter(|_| folds && seen_alive).map(key::beyond);
                 let is_witness = witnessed.is_some();

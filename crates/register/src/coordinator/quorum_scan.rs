@@ -1,5 +1,6 @@
 //! One round of a listing: a page of the index from every disk that may have keys in its range.
 
+pub mod hidden;
 pub mod lengthen;
 pub mod lone_members;
 pub mod repair;
@@ -46,6 +47,8 @@ struct Pass {
     /// How many keys each disk is asked for, if that is not the same for all.
     limits: BTreeMap<DiskId, usize>,
     pages: BTreeMap<DiskId, Page>,
+    /// Whether the disks are asked to leave out [hidden] names.
+    is_of_objects: bool,
     alone: lone_members::Confirmed,
 }
 
@@ -64,12 +67,22 @@ pub(super) fn lanes_in(key: &[u8]) -> Option<u8> {
     Some(key::bucket_of(key).filter(|_| key::depth_of(key) > 0)?.lanes())
 }
 
+/// Whether its page is worth waiting for.
+fn is_well(node: &Node, disk: &Disk) -> bool {
+    disk.presence == Presence::Up && !node.health.breaker(disk.id, Cost::Memory).is_tripped()
+}
+
+fn is_stale(disk: &Disk) -> bool {
+    !(disk.behind.is_empty() && disk.unsynced.is_empty())
+}
+
 impl QuorumScan {
-    /// `scan.limit` is how many keys are wanted from all the disks together.
+    /// `scan.limit` is how many keys are wanted from all the disks together. A caller that
+    /// `wants_only_objects` must see whether the disks [have left out too much](Self::has_left_out_too_much).
     pub async fn take(
         coordinator: &Registers,
         scope: &Scope,
-        mut scan: Scan,
+        (mut scan, wants_only_objects): (Scan, bool),
         mut deadline: Instant,
     ) -> Result<Self, Refusal> {
         let (node, blocked) = (&coordinator.node, &coordinator.blocked_partition.0);
@@ -85,6 +98,7 @@ impl QuorumScan {
         let map = node.map();
         let lanes = scope.reach.partitions(&map, &scope.anchor);
         let mut first = Pass::new(map, lanes.clone().map(BTreeSet::from_iter));
+        first.is_of_objects = wants_only_objects && first.expects_every_page(node);
         let is_uneven = lanes.is_none() && lanes_in(&scope.anchor).is_some();
         let wanted = if is_uneven { scan.limit } else { 0 };
         match lanes {
@@ -105,6 +119,7 @@ impl QuorumScan {
                 return Err(Refusal::Stale(map.epoch()));
             }
             let mut pass = Pass::new(map, Some(left));
+            pass.is_of_objects = quorum_scan.first.is_of_objects && pass.expects_every_page(node);
             pass.ask(coordinator, &scan, 0, deadline).await?;
             (map, left) = pass.disturbed(node).await?;
             quorum_scan.later.push(pass);
@@ -137,15 +152,17 @@ impl QuorumScan {
     }
 
     /// Every key below the horizon that any disk has, and whether any has an object there.
-    pub fn sightings(&self) -> BTreeMap<Key, bool> {
+    pub fn sightings(&self) -> Vec<(Key, bool)> {
         let horizon = self.horizon();
-        let mut keys = BTreeMap::new();
-        for (key, stat) in self.pages().flat_map(|page| &page.entries) {
-            if horizon.as_ref().is_none_or(|horizon| key < horizon) {
-                *keys.entry(key.clone()).or_default() |= stat.object.is_some();
-            }
-        }
-        keys
+        let is_scanned = |(key, _): &&(Key, Stat)| horizon.as_ref().is_none_or(|end| key < end);
+        let entries = self.pages().flat_map(|page| page.entries.iter().take_while(is_scanned));
+        let mut entries = Vec::from_iter(entries);
+        // This sort merges the pages, which are in order.
+        entries.sort_by(|(one, _), (other, _)| one.cmp(other));
+        let copies = entries.chunk_by(|(one, _), (other, _)| one == other);
+        copies
+            .map(|it| (it[0].0.clone(), it.iter().any(|(_, stat)| stat.object.is_some())))
+            .collect()
     }
 
     fn tally(&self, route: &Route, key: &[u8]) -> Tally {
@@ -179,10 +196,10 @@ impl QuorumScan {
         if !self.first.concerns(route.partition) {
             return Some(None);
         }
-        if self.disturbed.contains(&route.partition) {
+        let tally = self.tally(&route, key);
+        if self.disturbed.contains(&route.partition) || self.may_have_left_out(&route, &tally) {
             return None;
         }
-        let tally = self.tally(&route, key);
         if let Some(&disk) = self.first.alone.members.get(&route.partition) {
             let holding = tally.holding(route.seat_of(disk)?);
             return (holding.is_none() || !self.first.alone.unsettled.contains(key))
@@ -202,8 +219,8 @@ impl QuorumScan {
 
 impl Pass {
     fn new(map: Arc<Map>, only: Option<BTreeSet<PartitionId>>) -> Self {
-        let (limits, pages, alone) = Default::default();
-        Self { map, only, limits, pages, alone }
+        let (limits, pages, is_of_objects, alone) = Default::default();
+        Self { map, only, limits, pages, is_of_objects, alone }
     }
 
     /// Gives each disk a share of `wanted` keys for each of the `lanes` that it has. With equal shares,
@@ -233,7 +250,8 @@ impl Pass {
     fn request<T>(&self, tag: T, disk: DiskId, scan: Scan) -> Tagged<T> {
         let epoch = self.map.epoch();
         let target = Target { disk, epoch, basis: self.map.landmark(epoch) };
-        Tagged { tag, to: self.map.seated(disk).node, target, op: Op::Scan(scan) }
+        let op = if self.is_of_objects { Op::ScanObjects(scan) } else { Op::Scan(scan) };
+        Tagged { tag, to: self.map.seated(disk).node, target, op }
     }
 
     /// Gathers pages until every partition concerned has a quorum, or a member that answers alone. Then
@@ -248,10 +266,8 @@ impl Pass {
         let (node, map) = (&coordinator.node, self.map.clone());
         let disks: Vec<&Disk> = self.disks().into_iter().map(|disk| map.seated(disk)).collect();
         let request = |disk: &&Disk| {
-            let well = disk.presence == Presence::Up
-                && !node.health.breaker(disk.id, Cost::Memory).is_tripped();
             let limit = self.limits.get(&disk.id).copied().unwrap_or(scan.limit);
-            self.request((disk.id, well), disk.id, Scan { limit, ..scan.clone() })
+            self.request((disk.id, is_well(node, disk)), disk.id, Scan { limit, ..scan.clone() })
         };
         let (well, unwell): (Vec<_>, Vec<_>) =
             disks.iter().filter(|disk| !disk.is_lost()).map(request).partition(|it| it.tag.1);

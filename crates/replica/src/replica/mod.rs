@@ -34,6 +34,7 @@ pub use self::kept::{Kept, KeptBucket};
 use self::leases::Leases;
 pub use self::loss::{Unreadable, Voiding};
 pub use self::old_uploads::OldUploads;
+use self::scan::Hidden;
 use crate::counters::Event;
 use crate::entry::counts;
 use crate::message::{Op, Refusal, Reply, Response, Target, length};
@@ -265,7 +266,8 @@ impl Handler<'_> {
                 Box::pin(replica.gate.before_write(&key::bucket_start(bucket), basis)).await?;
                 Gate::check_history(&self.node.peek_map(), basis).map(|()| Reply::Done)?
             }
-            Op::Scan(scan) => Box::pin(self.scan(scan)).await?,
+            Op::Scan(scan) => Box::pin(self.scan(scan, Hidden::Shown)).await?,
+            Op::ScanObjects(scan) => Box::pin(self.scan(scan, Hidden::LeftOut)).await?,
         };
         if writes {
             replica.queue.wrote(is_large, began, self.node.now());

@@ -71,7 +71,7 @@ impl Workload {
             (Request::Conditional, dice::one_of([0, 0, 2, 10])),
             (Request::Get, dice::one_of([2, 6, 12])),
             (Request::RangedGet, dice::one_of([0, 2])),
-            (Request::List, dice::one_of([0, 0, 1])),
+            (Request::List, knobs::number("lists", dice::one_of([0, 0, 1]).into()) as usize),
             (Request::SetTags, tags),
             (Request::GetTags, tags),
             (Request::CopyOntoItself, knobs::number("copies", (tags / 2) as f64) as usize),

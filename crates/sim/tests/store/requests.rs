@@ -145,6 +145,18 @@ fn chunks_that_are_linked_beside_their_owner_count_for_each_until_the_disk_is_fu
 }
 
 #[test]
+fn a_scan_past_tombstones_shows_every_object_and_ends_at_its_limit() {
+    let disk = Fixture::new(64);
+    for (name, size_bytes) in [("a", 0), ("b", 10), ("c", 10), ("d", 50_000), ("e", 10)] {
+        disk.put(name, 1, &body(0, size_bytes)).unwrap();
+    }
+    disk.delete("c", 2).unwrap();
+    let page = disk.wait(disk.store.scan_past_tombstones(key("a")..key("z"), 4)).unwrap();
+    assert_eq!(Vec::from_iter(page.entries.into_iter().map(|it| it.0)), ["a", "b", "d"].map(key));
+    assert!(page.next.is_some_and(|next| key("d") < next && next <= key("e")));
+}
+
+#[test]
 fn a_stalled_reader_and_a_stalled_upload_keep_their_bytes_and_hold_up_nothing() {
     let disk = Fixture::new(48);
     let (read, uploaded) = (body(0, 50_000), body(1, 50_000));

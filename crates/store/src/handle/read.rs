@@ -52,6 +52,11 @@ impl Handle {
         self.past_lost_leaves(|store| store.scan_readable(start.clone(), end.clone(), limit)).await
     }
 
+    /// Like [`scan`](Self::scan), but tombstones are left out. They count toward `limit`.
+    pub fn scan_past_tombstones(&self, range: Range<Key>, limit: usize) -> Pending<Page> {
+        self.request(|store| store.scan_past_tombstones(range, limit))
+    }
+
     /// A page of just the first entry in `range`, as [`stat_with`](Self::stat_with) would show it.
     pub fn first(&self, range: Range<Key>, sight: Sight) -> Pending<Page> {
         self.request(|store| store.first(range, sight))

@@ -35,7 +35,7 @@ impl Op {
     /// Whether it may go in a batch. Neither it nor its answer has blocks, and it may be served twice.
     pub fn is_batchable(&self) -> bool {
         match self {
-            Self::Scan(_) | Self::Reserve { .. } | Self::Pull { .. } => true,
+            Self::Scan(_) | Self::ScanObjects(_) | Self::Reserve { .. } | Self::Pull { .. } => true,
             Self::Commit { content, .. } => match content {
                 Content::Tombstone => true,
                 Content::Object { body, .. } => matches!(body, Source::Inline(it) if it.is_empty()),

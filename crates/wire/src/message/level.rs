@@ -45,6 +45,7 @@ impl Op {
                 Parsed::of(key).map_or(Level::FIRST, |it| it.kind.level()).max(content.level())
             }
             Self::HeldSince { .. } => Level::THIRD,
+            Self::ScanObjects(_) => Level::FOURTH,
             Self::Stat { .. }
             | Self::Attest { .. }
             | Self::Reserve { .. }

@@ -82,7 +82,8 @@ impl Call {
                 ..
             }
         );
-        !links && !matches!(op, Op::Pull { .. } | Op::Scan(_) | Op::Lock { .. })
+        !links
+            && !matches!(op, Op::Pull { .. } | Op::Scan(_) | Op::ScanObjects(_) | Op::Lock { .. })
     }
 }
 
@@ -149,7 +150,9 @@ impl Op {
     fn lane(&self) -> Lane {
         match self {
             Self::Read { .. } | Self::Append { .. } => Lane::Bulk,
-            Self::Scan(scan) if scan.limit > SMALL_LANE_KEYS => Lane::Bulk,
+            Self::Scan(scan) | Self::ScanObjects(scan) if scan.limit > SMALL_LANE_KEYS => {
+                Lane::Bulk
+            }
             Self::Open { opener: Opener::Background, .. } | Self::IsOpening { .. } => Lane::Bulk,
             _ if length(self.blocks()) > SMALL_LANE_BYTES => Lane::Bulk,
             _ => Lane::Small,

@@ -94,6 +94,8 @@ pub enum Op {
     MayPut,
     /// The day since which the disk has surely had the version with this date. Gives [`Reply::Clock`].
     HeldSince { key: Key, date_ms: u64 },
+    /// Like `Scan`, but the page may [leave out](super::Skip::Hidden) names that show no object.
+    ScanObjects(Scan),
 }
 
 impl Op {

@@ -123,8 +123,15 @@ pub struct Page {
     pub next: Option<Key>,
     /// The replica's map when it had finished.
     pub finished_at: Landmark,
-    /// What a scan of versions has left out, and after which key. It sets no `next`.
+    /// What the scan has left out, and after which key. One of versions sets no `next`.
     pub skips: Vec<(Key, Skip)>,
+}
+
+impl Page {
+    /// Whether the disk may have something under a name that is not here.
+    pub fn lacks_hidden(&self) -> bool {
+        self.skips.first().is_some_and(|(_, skip)| *skip == Skip::Hidden)
+    }
 }
 
 /// Why a request was not served.

@@ -27,6 +27,9 @@ pub enum Skip {
     Names,
     /// Everything, as the page is full.
     Rest,
+    /// In a scan of objects, that name and others which show none. Each has only a tombstone or, in a scan of
+    /// current versions, a marker on top that is from before the floor. This comes first among a page's skips.
+    Hidden,
 }
 
 /// The answer about a name's [top](crate::key::top).

@@ -59,8 +59,11 @@ fn extend(page: &mut Page, mut more: Page, end: Option<&Stop>) {
         Some(Stop { name, after: None }) => more.next = Some(name),
         None => {}
     }
-    page.next = more.next;
     page.skips.pop_if(|(_, skip)| *skip == Skip::Rest);
+    if more.lacks_hidden() {
+        page.skips.insert(0, more.skips.remove(0));
+    }
+    page.next = more.next;
     page.skips.extend(more.skips);
     page.entries.extend(more.entries);
     page.entries.sort_by(|(one, _), (other, _)| one.cmp(other));

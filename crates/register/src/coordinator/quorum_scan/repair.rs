@@ -3,11 +3,11 @@
 //! A listing may pass a tombstone only once each member has it or is on record as behind, and a disk
 //! that catches up is not. Each is told to copy it, as in a get, but all at once.
 
-use cairn_map::{Disk, DiskId, Rule};
+use cairn_map::{DiskId, Rule};
 use cairn_store::Key;
 use futures::StreamExt;
 
-use super::QuorumScan;
+use super::{QuorumScan, is_stale};
 use crate::Registers;
 use crate::coordinator::tally::version;
 use crate::counters::Event;
@@ -24,7 +24,7 @@ impl QuorumScan {
         let (node, map) = (&coordinator.node, self.first.map.clone());
         let has_stale_disk = self.first.pages.keys().any(|&disk| is_stale(map.seated(disk)));
         (has_stale_disk && map.obeys(Rule::WriteBackTombstones)).then_some(())?;
-        let mut keys = self.sightings().into_keys();
+        let mut keys = self.sightings().into_iter().map(|(key, _)| key);
         loop {
             let pulls = keys.by_ref().filter_map(|key| self.pull(coordinator, key));
             let pulls = Some(Vec::from_iter(pulls.take(AT_ONCE))).filter(|it| !it.is_empty())?;
@@ -49,6 +49,7 @@ impl QuorumScan {
         let seat = tally.lacking(&route, &least).find(|&seat| tally.has_answered(seat))?;
         let source = route.seats().find(|&it| version(&tally.holding(it)) == version(&least))?;
         let (member, from) = (&route.disks[seat], route.disks[source].disk);
+        // Any other has probably only skipped the key, as one of a common prefix.
         let is_wanted = is_stale(self.first.map.seated(member.disk))
             && !self.disturbed.contains(&route.partition)
             && self.settle(coordinator, &key).is_none();
@@ -56,9 +57,4 @@ impl QuorumScan {
         let (to, target) = (member.node, route.target(seat));
         is_wanted.then_some(Tagged { tag: (key, member.disk), to, target, op })
     }
-}
-
-/// Any other has probably only skipped the key, as one of a common prefix.
-fn is_stale(disk: &Disk) -> bool {
-    !(disk.behind.is_empty() && disk.unsynced.is_empty())
 }

@@ -81,7 +81,7 @@ impl Registers {
                 (scope.range.start.min(end.clone())..end, Reach::Partition);
         }
         let limit = query.limit.saturating_add(1);
-        let mut walk = Walk { limit, ..Walk::default() };
+        let mut walk = Walk { limit, only_objects: true, ..Walk::default() };
         // The name that is being listed, and where its current version stands.
         let (mut latest, mut unplaced) = (None, None);
         if let Some((null, id)) = resumed.filter(|(null, _)| scope.range.contains(null)) {

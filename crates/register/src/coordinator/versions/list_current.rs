@@ -108,7 +108,7 @@ impl Registers {
                 }
             })
         };
-        let walk = Walk { limit: wanted, only_current: true, beneath: None };
+        let walk = Walk { limit: wanted, only_current: true, only_objects: true, beneath: None };
         self.walk_with_unanimity(scope.clone(), walk, visit).await?;
         Ok(Stretch { names, witnesses, rest })
     }

@@ -124,7 +124,7 @@ impl Registers {
             };
             Ok(names.get(next).map_or(Next::Stop, |name| Next::From(name.null.clone())))
         };
-        let walk = Walk { limit, only_current: true, beneath: None };
+        let walk = Walk { limit, only_current: true, ..Walk::default() };
         let was_in_doubt =
             self.walk_with_unanimity(Scope { range, ..scope.clone() }, walk, visit).await?;
         for (name, known) in names.into_iter().zip(known) {

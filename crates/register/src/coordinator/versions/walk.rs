@@ -16,7 +16,7 @@ use crate::coordinator::list::{DISPUTES_AT_ONCE, MAX_BATCH, Scope, own_batch};
 use crate::coordinator::quorum_read::Goal;
 use crate::coordinator::quorum_scan::QuorumScan;
 use crate::coordinator::tally::Holding;
-use crate::message::{Skip, VersionScan};
+use crate::message::{Page, Skip, VersionScan};
 use crate::{Error, Position, Registers, VersionId, key};
 
 /// The fewest entries that a round asks for. A name seldom needs more to show its current version.
@@ -37,6 +37,8 @@ pub struct Walk {
     pub limit: usize,
     /// Whether it wants none beneath a current version.
     pub only_current: bool,
+    /// Whether it can do without the [names that show nothing](Skip::Hidden).
+    pub only_objects: bool,
     /// To start beneath this position in the scope's first name, whose null version has that.
     pub beneath: Option<(Position, Holding)>,
 }
@@ -142,7 +144,7 @@ impl Registers {
     pub(super) async fn walk_with_unanimity(
         self: &Arc<Self>,
         mut scope: Scope,
-        Walk { limit, only_current, beneath }: Walk,
+        Walk { limit, only_current, mut only_objects, beneath }: Walk,
         visit: impl FnMut(Key, Stat, bool) -> Result<Next, Error>,
     ) -> Result<bool, Error> {
         let [done, end] =
@@ -155,20 +157,28 @@ impl Registers {
         }
         let (mut batch, mut share) =
             (limit.clamp(LEAST_BATCH, MAX_BATCH), self.long_rounds.share());
-        let (mut may_skip, mut was_in_doubt) = (true, false);
+        let (mut may_skip, mut is_stuck, mut was_in_doubt) = (true, false, false);
         while walker.done < walker.end {
             scope.range.start = walker.done.null.clone();
             let (after, only_current) = (walker.done.id(), only_current && may_skip);
             scope.versions = Some(VersionScan { after, only_current });
             batch = self.afford(&scope, batch, own_batch(limit), &mut share);
-            let quorum_scan = self.quorum_scan(&scope, batch, may_skip).await?;
+            let may_leave_out = only_objects && may_skip && !is_stuck;
+            let quorum_scan = self.quorum_scan(&scope, batch, may_skip, may_leave_out).await?;
+            if quorum_scan.has_left_out_too_much() {
+                only_objects = false;
+                continue;
+            }
             was_in_doubt |= quorum_scan.is_in_doubt(&scope.anchor);
             if was_in_doubt && !scope.possibly_stale {
                 return Err(Error::PossiblyStale);
             }
+            let began_at = walker.done.clone();
             let ended_by = self.walk_round(&scope, &quorum_scan, &mut walker).await?;
             // A disk that has skipped too much may do so again, and each time would take a round.
-            may_skip = ended_by == Skip::Rest;
+            may_skip = matches!(ended_by, Skip::Rest | Skip::Hidden);
+            // A page that ends at a hidden name has it, unlike the others. Then the next round can go on.
+            is_stuck = ended_by == Skip::Hidden && walker.done == began_at;
             batch = self.longer_batch(&scope, batch);
         }
         Ok(was_in_doubt)
@@ -229,13 +239,24 @@ impl Registers {
                     (Place::before(next_name), key::beyond(scope.common_prefix(register)?))
                 }
                 Skip::Rest => (last, end),
+                Skip::Hidden => return None,
             };
             Some((from, Sighting::Gap(Place::before(until), skip)))
         };
-        let registers = quorum_scan.sightings().into_keys();
-        let registers = registers.map(|it| (Place::of(&it), Sighting::Register(it)));
+        let registers = quorum_scan.sightings().into_iter();
+        let registers = registers.map(|(it, _)| (Place::of(&it), Sighting::Register(it)));
         let gaps = quorum_scan.pages().flat_map(|page| &page.skips).filter_map(gap);
-        let mut all = Vec::from_iter(registers.chain(gaps));
+        let mut all = Vec::from_iter(registers);
+        if quorum_scan.pages().any(Page::lacks_hidden) {
+            tracing::debug!(path = "names-left-out");
+            let names = all.iter().map(|(place, _)| &place.null);
+            let lacking = names.filter(|null| quorum_scan.may_lack_name(null)).map(|null| {
+                let until = Place::before(key::successor(null));
+                (Place::before(null.clone()), Sighting::Gap(until, Skip::Hidden))
+            });
+            all.extend(Vec::from_iter(lacking));
+        }
+        all.extend(gaps);
         all.sort_by(|(one, _), (other, _)| one.cmp(other));
         all
     }

@@ -2,22 +2,25 @@
 
 use std::ops::Range;
 
-use cairn_store::{Error, Handle, Key};
+use cairn_map::Map;
+use cairn_store::{Error, Handle, Key, Stat};
 
-use super::FOLDED_BATCH;
+use super::{FOLDED_BATCH, LeftOut};
 use crate::ObjectInfo;
 use crate::key::{self, KeyCursor, VersionCursor};
 use crate::message::{Page, Scan, Skip, VersionScan};
 
 /// Up to `limit` entries of `scan`.
-pub async fn page(
+pub(super) async fn page(
     store: &Handle,
     scan: &Scan,
     VersionScan { after, only_current }: VersionScan,
-    limit: usize,
+    mut limit: usize,
+    mut left_out: Option<&mut LeftOut<'_>>,
 ) -> Result<Page, Error> {
+    let batch = limit.min(FOLDED_BATCH);
     let read = |Range { start, end }: Range<Key>| async move {
-        let page = store.scan(start, Some(end), limit.min(FOLDED_BATCH)).await;
+        let page = store.scan(start, Some(end), batch).await;
         page.map(|it| (it.entries, it.next))
     };
     let mut nulls = KeyCursor::new(scan.range.clone());
@@ -34,6 +37,28 @@ pub async fn page(
         let prefix = scan.folding.as_ref().and_then(|it| it.prefix(&null));
         let mut current = None;
         let has_null = nulls.front().is_some_and(|(it, _)| *it == null);
+        let is_resumed = after.is_some() && null == scan.range.start;
+        let is_hidden = |left_out: &&mut &mut LeftOut<'_>| {
+            let held = nulls.front().filter(|_| has_null);
+            match others.front().filter(|(it, _)| key::null_of(it) == null) {
+                Some(newest) => {
+                    only_current && has_long_been_hidden(&left_out.node.peek_map(), newest, held)
+                }
+                // A search for the current version takes a second look at a name that has a tombstone.
+                None => !only_current && held.is_some_and(|(_, stat)| stat.object.is_none()),
+            }
+        };
+        if !is_resumed && let Some(left_out) = left_out.as_mut().filter(is_hidden) {
+            if left_out.is_enough() {
+                // Such a page can only end at an entry.
+                limit = page.entries.len() + 1;
+            } else {
+                left_out.add(&null);
+                has_null.then(|| nulls.pop());
+                others.skip_to(key::successor(&null));
+                continue;
+            }
+        }
         let mut entry = if has_null { nulls.pop() } else { others.pop() };
         while let Some((register, stat)) = entry {
             page.entries.push((register.clone(), stat));
@@ -64,4 +89,17 @@ pub async fn page(
     }
     page.entries.sort_by(|(one, _), (other, _)| one.cmp(other));
     Ok(page)
+}
+
+/// Whether the `newest` version with an id is a marker, and stands above any `null` one. Both must be
+/// from before the floor, so that they are on every member. Newer ones may be failed writes.
+fn has_long_been_hidden(map: &Map, newest: &(Key, Stat), null: Option<&(Key, Stat)>) -> bool {
+    let position = |(register, stat): &(Key, Stat)| key::position(register, stat);
+    let is_settled = |(register, Stat { version, .. }): &(Key, Stat)| {
+        let partition = key::partition(map, register).and_then(|id| map.partition(id));
+        partition.is_some_and(|it| version.born_in() < it.floor.0) && !version.is_disputed()
+    };
+    ObjectInfo::of(&newest.1).is_some_and(|it| it.is_marker())
+        && is_settled(newest)
+        && null.is_none_or(|null| is_settled(null) && position(null) < position(newest))
 }

@@ -26,6 +26,7 @@ pub const NAMES: &[&str] = &[
     "index_cache",
     "keys",
     "links",
+    "lists",
     "loss",
     "memtable",
     "never_restored",
