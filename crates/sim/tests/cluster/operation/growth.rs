@@ -129,7 +129,7 @@ fn a_folder_that_was_grouped_before_lanes_stays_on_three_disks_of_twenty() {
         assert!(cairn_cluster::Frame::is_request_name("Scan"));
         let _watch = world.network.hold(move |message| {
             if message.from == from && message.to != REGISTRY && (message.text)().contains("Scan") {
-                (message.text)().matches("Scan(").for_each(|_| trace::count(SCANS));
+                (message.text)().matches("(Scan {").for_each(|_| trace::count(SCANS));
             }
             false
         });

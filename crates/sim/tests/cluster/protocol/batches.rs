@@ -31,7 +31,7 @@ fn holds_with_depth(
             if message.from == from && message.to != REGISTRY {
                 let text = (message.text)();
                 CALLS.into_iter().filter(|it| text.starts_with(it)).for_each(trace::count);
-                text.matches("Scan(").for_each(|_| trace::count(PAGES));
+                text.matches("(Scan {").for_each(|_| trace::count(PAGES));
             }
             false
         });
