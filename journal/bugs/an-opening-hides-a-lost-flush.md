@@ -2,8 +2,8 @@
 
 Kind: lost data. Status: fixed. Found by: a reader of the log on flash, as a suspicion, and then staged in one store.
 
-**How it showed.** A disk opens with one flush fewer than was noted. It has chunks on flash, and at once moves them to the platter, which takes batches. If the node crashes before it has saved that the disk is old, the next opening has the noted count.
-The disk then votes without a write that it had acknowledged. Without flash, garbage collection on a full disk could do the same.
+**How it showed.** A disk opens with one flush fewer than was noted. Its flash is full, so it at once empties that and takes the log back there, which took three batches. If the node crashes before it has saved that the disk is old, the next opening has the noted count.
+The disk then votes without a write that it had acknowledged. By reading, garbage collection on a full disk could do the same without flash.
 
 | Option | Outcome |
 |---|---|
@@ -13,3 +13,5 @@ The disk then votes without a write that it had acknowledged. Without flash, gar
 **Fix.** A store that opens below its note collects no garbage and leaves its log where it is, until its first write or tick. Its node asks for neither before it has remembered the disk as old.
 
 **Test.** `a_disk_that_lacks_a_noted_flush_does_not_make_up_for_it_by_itself`
+
+Its first form passed without the fix too. With flash that is up to three quarters full, the records of the moves wait for a tick, and the count stays as it is.

@@ -259,16 +259,17 @@ fn known_issue_a_change_of_tags_leaves_an_old_object_to_the_flash() {
 #[test]
 fn a_disk_that_lacks_a_noted_flush_does_not_make_up_for_it_by_itself() {
     let mut disk = Fixture::with_flash(7);
-    // What waits to be moved to the platter gives each opening work to do.
+    // An opening hurries to empty flash that is full, and to take the log back there.
     disk.rig.hold_back(|io| io.activity == Activity::Gc);
-    disk.put_many(0..20);
+    disk.put_many(0..50);
+    assert_eq!(disk.store.flash_backlog_percent(), 100);
     let noted = disk.store.stats().flush_count + 1;
     disk.rig.crash(Crash::Power);
     disk.rig.release();
     disk.config.noted_flush_counts.insert(disk.opened.label, noted);
     for _ in 0..3 {
         assert!(disk.restart(Crash::Power).unwrap().flush_count < noted);
-        disk.expect_many(0..20);
+        disk.expect_many(0..50);
         disk.settle();
     }
     disk.idle_for(45);
