@@ -25,3 +25,5 @@ The price: an extent with shared chunks looks fuller than it is, so its garbage 
 ## Checks
 
 In fresh seeds, seven of ten copies onto themselves link, at any size and whether or not a disk is catching up (`--force links=0` for none, `--force copies=10` for many). `cluster/src/tests/links.rs` counts bytes and room, and `cairn/tests/s3/new_metadata.py` has each row above but the last two.
+
+[The timings](operations-beside-minio.md) are with those of the other operations.

@@ -21,6 +21,6 @@ But a tester of that fix killed the node meanwhile. nginx could no longer try an
 
 ## What is left
 
-All of it. `known_issue_a_page_of_one_key_reads_all_the_markers_before_it`
+[Disks now pass old markers by themselves](../operations-beside-minio.md#listings), which halves the time where the floor has passed them. A page still reads them all. `known_issue_a_page_of_one_key_reads_all_the_markers_before_it`
 
 A node cannot tell a client that will go on from one that will not, as both send the same request. So it must find a key or the range's end. To do that sooner takes an index of the current versions, which is a new format and a second write for each put.
