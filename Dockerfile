@@ -3,9 +3,9 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN rustup component add llvm-tools && cargo xtask pgo
+RUN cargo build --release --locked --bin cairn
 
 FROM debian:bookworm-slim
-COPY --from=build /src/target/pgo/cairn /usr/local/bin/
+COPY --from=build /src/target/release/cairn /usr/local/bin/
 ENTRYPOINT ["cairn"]
 CMD ["node", "--config", "/etc/cairn/node.toml"]

@@ -7,8 +7,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use cairn_xtask::{repository, run};
 
-use crate::pgo;
-use crate::store::target;
+use crate::store::{build_cairn, target};
 
 /// A file of the repository, where the package has it, and its mode.
 const FILES: &[(&str, &str, &str)] = &[
@@ -26,7 +25,7 @@ const FILES: &[(&str, &str, &str)] = &[
 
 #[derive(clap::Args)]
 pub struct Deb {
-    /// Pack this binary, and not that of `cargo xtask pgo`.
+    /// Pack this binary, and build none.
     #[arg(long, value_name = "BINARY")]
     build: Option<PathBuf>,
     /// The folder to write the package to [default: target/debian].
@@ -37,7 +36,7 @@ pub struct Deb {
 impl Deb {
     pub fn run(self) -> Result<()> {
         let architecture = output(Command::new("dpkg").arg("--print-architecture"))?;
-        let binary = self.build.map_or_else(pgo::build, |path| Ok(std::path::absolute(path)?))?;
+        let binary = self.build.map_or_else(build_cairn, |path| Ok(std::path::absolute(path)?))?;
         let work = tempfile::tempdir()?;
         let root = work.path().join("root");
         install(&binary, &root.join("usr/bin/cairn"), "755")?;
