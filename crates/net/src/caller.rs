@@ -18,7 +18,7 @@ use tokio::net::TcpSocket;
 use tokio::sync::{Notify, Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::line::{Line, Waiter, silence};
+use crate::line::{CallError, Line, Waiter, silence};
 use crate::link::Link;
 use crate::{Message, Timing, WINDOW_BYTES};
 
@@ -277,23 +277,6 @@ impl Caller {
     fn describe(&self, what: impl std::fmt::Display) -> Arc<str> {
         format!("{}: {what}", self.address).into()
     }
-}
-
-/// Why a call has no reply.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum CallError {
-    /// The request was not sent.
-    #[error("cannot reach {0}")]
-    Unreachable(Arc<str>),
-    /// The request may or may not have been handled.
-    #[error("lost the connection to {0}")]
-    Broken(Arc<str>),
-    /// The handler gave no reply, or its reply was too large to send.
-    #[error("the peer took the call and did not answer it")]
-    Unanswered,
-    /// The request has too many bytes or pieces, and was not sent.
-    #[error("the request is too large for one message")]
-    TooLarge,
 }
 
 #[cfg(test)]

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use rustc_hash::FxHashMap;
 
-use crate::caller::{CallError, Caller, Dialer};
+use crate::caller::{Caller, Dialer};
+use crate::line::CallError;
 use crate::{Credentials, Message, Timing};
 
 /// Which of a peer's two connections carries a call and its reply.

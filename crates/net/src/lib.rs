@@ -21,11 +21,11 @@ mod message;
 mod server;
 mod timing;
 
-pub use caller::CallError;
 pub use client::{Client, Lane, Peer};
 pub use credentials::{Credentials, MalformedSecret, Secret};
 pub use handshakes::client_at;
 pub use incident::Incidents;
+pub use line::CallError;
 pub use message::{MAX_MESSAGE_BYTES, MAX_PIECES, Message, WINDOW_BYTES, WINDOW_CALLS};
 pub use server::{Handler, Server};
 pub use timing::Timing;

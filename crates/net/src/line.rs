@@ -2,6 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use rustc_hash::FxHashMap;
@@ -10,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use crate::frame::{CallId, Frame, Kind, violation};
 use crate::link::Link;
 use crate::timing::{Pulse, SILENT_BEATS, Tick};
-use crate::{CallError, Message, Timing};
+use crate::{Message, Timing};
 
 /// Where a call's outcome goes. It holds the call's share of the window even when the caller has
 /// given up, because the server is still at work.
@@ -104,4 +105,21 @@ fn deliver(frame: Frame, sent: &mut FxHashMap<CallId, Waiter>) -> io::Result<()>
     };
     sent.remove(&frame.call).ok_or_else(|| violation("a reply to no call"))?.finish(outcome);
     Ok(())
+}
+
+/// Why a call has no reply.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The request was not sent.
+    #[error("cannot reach {0}")]
+    Unreachable(Arc<str>),
+    /// The request may or may not have been handled.
+    #[error("lost the connection to {0}")]
+    Broken(Arc<str>),
+    /// The handler gave no reply, or its reply was too large to send.
+    #[error("the peer took the call and did not answer it")]
+    Unanswered,
+    /// The request has too many bytes or pieces, and was not sent.
+    #[error("the request is too large for one message")]
+    TooLarge,
 }
