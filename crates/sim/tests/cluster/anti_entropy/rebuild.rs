@@ -132,6 +132,18 @@ fn a_full_disk_with_small_extents_is_rebuilt_under_overwrites_deletes_and_crashe
     assert!(counters.get(OUTLASTED) > 0 && counters.get(SPLIT) > 0);
 }
 
+#[test]
+fn a_full_disk_with_its_log_on_flash_is_rebuilt_under_overwrites_deletes_and_crashes() {
+    let counters = rebuild_a_full_disk(SEEDS, || {
+        let mut layout = layout(8, 2);
+        layout.keep_bodies_apart();
+        layout.keep_logs_on_flash(6);
+        layout.store.rotational = true;
+        layout
+    });
+    assert!(counters.get(OUTLASTED) > 0 && counters.get("flash-taken-over") >= SEEDS * 16);
+}
+
 fn rebuild_a_full_disk(seeds: u64, layout: fn() -> Layout) -> Counters {
     let scene = async |world: Rc<World>| {
         let (failed, names) = fill_and_fail(&world).await?;
