@@ -10,14 +10,17 @@ use anyhow::{Result, ensure};
 use crate::store::{build_cairn, cores, pinned};
 
 /// Each target for full hard disks: steady, and then through a node's death.
-const TARGETS: [&str; 7] = [
+const TARGETS: [&str; 10] = [
     "--rate 180",
     "--rate 240 --flash-log-percent 1",
     "--rate 284 --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8",
     "--rate 210 --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8 --load-options=--popularity=uniform",
     "--rate 70,85 --flash-log-percent 1 --sizes 32KiB..1MiB --load-options=--popularity=uniform",
-    "--rate 142 --nodes 8 --disk-gib 4 --full 74 --kill",
-    "--rate 190 --nodes 8 --disk-gib 4 --full 74 --kill --flash-log-percent 1",
+    "--rate 142 --nodes 12 --disk-gib 4 --full 70 --kill",
+    "--rate 190 --nodes 12 --disk-gib 4 --full 70 --kill --flash-log-percent 1",
+    "--rate 220 --nodes 12 --disk-gib 4 --full 70 --kill --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8",
+    "--rate 170 --nodes 12 --disk-gib 4 --full 70 --kill --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8 --load-options=--popularity=uniform",
+    "--rate 70 --nodes 12 --disk-gib 4 --full 70 --kill --flash-log-percent 1 --sizes 32KiB..1MiB --load-options=--popularity=uniform",
 ];
 
 #[derive(clap::Args)]
@@ -30,7 +33,7 @@ pub struct FullDisks {
         allow_hyphen_values = true
     )]
     clusters: Vec<String>,
-    /// How many run side by side. Three disks need 25 GiB of memory, and should have eight cores.
+    /// How many run side by side. Twelve disks need 52 GiB of memory, and should have 16 cores.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=8))]
     at_once: u8,
     /// Each is on fresh clusters, with new data.
