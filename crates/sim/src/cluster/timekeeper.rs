@@ -40,6 +40,19 @@ pub(super) async fn correct_a_late_start(world: &World) {
     }
 }
 
+/// Accepts the right time after an outage, as the runbook says. Or the leap that is to end the uploads would
+/// be withheld from them, and those with a long lifetime would outlast the run.
+pub(super) async fn vouch_for_restarts(world: &World) {
+    let has_restarted = |machine: &Rc<Machine>| {
+        machine.host().is_some_and(|it| it.node().time_count().restart.is_some())
+    };
+    if world.layout.config.upload_lifetime > ms(LONGEST_LAG_MS)
+        && let Some(machine) = world.machines().into_iter().find(has_restarted)
+    {
+        set_and_accept(world, &machine, 0).await;
+    }
+}
+
 async fn set_and_accept(world: &World, through: &Machine, ahead_ms: i64) {
     world.machines().iter().for_each(|it| world.set_wall_error_ms(it.id, ahead_ms));
     world.operate(through.id, Operation::AcceptTime { seen_ms: None }).await.ok();
