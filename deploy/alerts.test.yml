@@ -80,6 +80,19 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, job: cairn, target: hook }
             exp_annotations: { summary: "Events have waited for ten minutes. Run `cairn admin targets` and `cairn admin status`." }
+  - name: a second site that is behind raises its own ticket
+    interval: 1m
+    input_series:
+      - { series: 'cairn_feed_backlog_age_seconds{job="cairn",instance="n1",target="second"}', values: 0+60x20 }
+      - { series: 'cairn_replication_lag_seconds{job="cairn",instance="n1",target="second"}', values: 0+60x20 }
+    alert_rule_test:
+      - { eval_time: 14m, alertname: CairnSecondSiteBehind, exp_alerts: [] }
+      - { eval_time: 17m, alertname: CairnEventsLate, exp_alerts: [] }
+      - eval_time: 17m
+        alertname: CairnSecondSiteBehind
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: cairn, target: second }
+            exp_annotations: { summary: "The second site second lacks writes that are 15 minutes old. Run `cairn admin targets`." }
   - name: a count of the time that lags raises a ticket
     interval: 1m
     input_series:

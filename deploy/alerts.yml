@@ -107,10 +107,15 @@ groups:
         annotations:
           summary: "{{ $labels.disk }} on {{ $labels.instance }} is nearly full. See 'The cluster is full'."
       - alert: CairnEventsLate
-        expr: max by (job, target) (cairn_feed_backlog_age_seconds) > 600 or max by (job) (cairn_feed_lag_seconds) > 600
+        expr: max by (job, target) (cairn_feed_backlog_age_seconds unless cairn_replication_lag_seconds) > 600 or max by (job) (cairn_feed_lag_seconds) > 600
         labels: { severity: ticket }
         annotations:
           summary: "Events have waited for ten minutes. Run `cairn admin targets` and `cairn admin status`."
+      - alert: CairnSecondSiteBehind
+        expr: max by (job, target) (cairn_replication_lag_seconds) > 900
+        labels: { severity: ticket }
+        annotations:
+          summary: "The second site {{ $labels.target }} lacks writes that are 15 minutes old. Run `cairn admin targets`."
       - alert: CairnRot
         expr: increase(cairn_repairs_total[1d]) > 10
         labels: { severity: ticket }

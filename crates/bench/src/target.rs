@@ -184,6 +184,12 @@ impl Node {
             tls: tls.then(|| trust::connector(authority_file)).transpose()?,
         })
     }
+
+    /// The same endpoint, whose certificate must be from one of the authorities in `pem`.
+    pub fn trusting(self, pem: &str) -> Result<Self> {
+        ensure!(self.tls.is_some(), "an authority is only for a URL with https");
+        Ok(Self { tls: Some(trust::connector_from(pem)?), ..self })
+    }
 }
 
 #[cfg(test)]

@@ -56,6 +56,8 @@ enum Program {
     Import(cairn_transfer::ImportArgs),
     /// Brings a versioned bucket back as of a time
     Restore(cairn_transfer::RestoreArgs),
+    /// Says how a bucket at a second site differs from the first site's
+    Compare(cairn_transfer::CompareArgs),
     /// Measures any S3 store under load, verifying every answer
     Bench(Box<cairn_bench::BenchArgs>),
     /// Checks a running store against the reference model
@@ -79,6 +81,7 @@ impl Cli {
             Program::Admin(args) => return operator::run(args),
             Program::Import(args) => return cairn_transfer::import(args),
             Program::Restore(args) => return cairn_transfer::restore(args),
+            Program::Compare(args) => return cairn_transfer::compare(args),
             Program::Bench(args) => return cairn_bench::bench(*args),
             Program::Verify(args) => return operator::verify(args),
             Program::CheckConfig(args) => config::check(&args)?,

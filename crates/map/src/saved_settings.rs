@@ -1,8 +1,11 @@
 //! What a backup needs beside the images of the disks: all that a [drive's copy](Map::without_access)
 //! of the map leaves out.
 
+mod adoption;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::adoption::SavedBucket;
 use crate::topic::CountedTerms;
 use crate::{
     AccessKey, AfterRestore, BucketId, BucketLock, CatalogEntry, Change, ClusterId, Grant, Map,
@@ -17,6 +20,9 @@ pub struct SavedSettings {
     pub cluster: ClusterId,
     /// In the order in which they are restored.
     pub items: Vec<SavedSetting>,
+    /// What the disks keep too. Only another cluster needs it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub buckets: Vec<SavedBucket>,
 }
 
 /// One key, right or setting, or the end of one.
@@ -123,7 +129,8 @@ impl Map {
             safeguards: self.safeguards_of(&value),
             value,
         };
-        SavedSettings { cluster: self.cluster(), items: values.map(save).collect() }
+        let buckets = self.buckets().map(|it| SavedBucket::of(it)).collect();
+        SavedSettings { cluster: self.cluster(), items: values.map(save).collect(), buckets }
     }
 
     /// The changes, in order, that bring `saved` back. They undo nothing that may be later.

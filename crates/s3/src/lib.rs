@@ -39,6 +39,7 @@ mod parts;
 mod payload;
 #[cfg(test)]
 mod samples;
+mod second_site;
 mod server;
 mod shedding;
 mod signing;
@@ -58,6 +59,7 @@ pub use listener::{GRACE, Handler, Listener};
 pub use metadata::plain_metadata;
 pub use operations::{TARGET_ARN, is_hidden_bucket, is_valid_bucket_name};
 pub use operations::{decode_tags, is_kept_private};
+pub use second_site::{Original, SecondSites};
 pub use server::Server;
 pub use shedding::key_limit;
 pub use text::{ACCOUNT, encode_path, etag};

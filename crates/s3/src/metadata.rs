@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::checksum::{Checksum, Scheme};
 use crate::envelope::Envelope;
 use crate::parts::Layout;
+use crate::second_site::ORIGIN;
 use crate::tags::Tags;
 
 const FORMAT: u8 = 1;
@@ -42,6 +43,8 @@ pub const USER_PREFIX: &str = "x-amz-meta-";
 /// S3's limits on a user's own headers (less the prefix), and on all of them.
 const MAX_USER_BYTES: usize = 2 * 1024;
 const MAX_TOTAL_BYTES: usize = 8 * 1024;
+/// What a copy says of its original does not count, up to this length.
+const MAX_ORIGIN_BYTES: usize = 80;
 
 /// How many headers a request may have. Those limits leave room for some 630 entries, each a header.
 pub const MAX_HEADERS: usize = 768;
@@ -220,7 +223,7 @@ impl StoredHeaders {
         let names: Vec<_> = headers.keys().filter(|it| is_stored(it)).cloned().collect();
         let mut stored = Vec::with_capacity(names.len());
         let (mut user_bytes, mut total_bytes) = (0, 0);
-        for name in names {
+        for name in names.iter().cloned() {
             let Entry::Occupied(entry) = headers.entry(&name) else { continue };
             let mut value = entry.iter().map(HeaderValue::as_bytes).collect::<Vec<_>>().join(&b',');
             entry.remove();
@@ -235,8 +238,13 @@ impl StoredHeaders {
             let user_name = name.as_str().strip_prefix(USER_PREFIX);
             // What was read can be put back, though `add_to` has made it longer.
             let value_bytes = user_name.and_then(|_| decoded_bytes(&value)).unwrap_or(value.len());
-            user_bytes += user_name.map_or(0, |name| name.len() + value_bytes);
-            total_bytes += name.as_str().len() + value_bytes;
+            // Or an object at the limit could have no copy at a second site.
+            let is_of_origin =
+                matches!(user_name, Some("original-version" | "original-last-modified"));
+            if !(is_of_origin && value_bytes <= MAX_ORIGIN_BYTES && names.contains(&ORIGIN)) {
+                user_bytes += user_name.map_or(0, |name| name.len() + value_bytes);
+                total_bytes += name.as_str().len() + value_bytes;
+            }
             stored.push((Bytes::copy_from_slice(name.as_ref()), value.into()));
         }
         if user_bytes > MAX_USER_BYTES || total_bytes > MAX_TOTAL_BYTES {

@@ -27,6 +27,7 @@ pub struct Server {
     access_log: Option<Arc<AccessLog>>,
     stop_notice: Duration,
     hosts: Arc<Hosts>,
+    second_sites: Option<Arc<dyn crate::SecondSites>>,
     traffic: Arc<Traffic>,
 }
 
@@ -49,6 +50,7 @@ impl Server {
             access_log,
             stop_notice: Duration::ZERO,
             hosts: Arc::default(),
+            second_sites: None,
             traffic: Arc::default(),
         }
     }
@@ -68,6 +70,11 @@ impl Server {
         Self { traffic, ..self }
     }
 
+    /// Has it take rules for replication.
+    pub fn with_second_sites(self, sites: Arc<dyn crate::SecondSites>) -> Self {
+        Self { second_sites: Some(sites), ..self }
+    }
+
     /// Serves until `stop` is ready, and then until running requests have finished or run out of
     /// grace. Stop the node only after this returns.
     pub async fn serve(self, listener: Listener, stop: impl Future<Output = ()>) {
@@ -81,10 +88,11 @@ impl Server {
             stop_notice,
             hosts,
             traffic,
+            second_sites,
         } = self;
         let frontend = Frontend::new(
             coordinator,
-            keys,
+            (keys, second_sites),
             &config,
             listener.tls.is_some(),
             hosts,

@@ -1,4 +1,4 @@
-//! The two command lines. Keys come only from a cluster.json or from variables that name their side.
+//! The three command lines. Keys come only from a cluster.json or from variables that name their side.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -19,7 +19,7 @@ A STORE is a cluster.json or its folder, or else endpoints: http(s)://HOST[:PORT
 The key for endpoints in --from is read from CAIRN_FROM_ACCESS_KEY and CAIRN_FROM_SECRET_KEY, with
 CAIRN_FROM_REGION (us-east-1 if unset) and any CAIRN_FROM_SESSION_TOKEN. For --to these begin with CAIRN_TO.
 
-Exit status: 0 if all is copied, 1 if something failed, 3 if only the keys that were printed differ.";
+Exit status: 0 if all is as it should be, 1 if something failed, 3 if only the keys that were printed differ.";
 
 /// The command line of `cairn import`.
 #[derive(clap::Args)]
@@ -58,8 +58,38 @@ pub struct RestoreArgs {
     common: Common,
 }
 
+/// The command line of `cairn compare`.
+#[derive(clap::Args)]
+#[command(after_help = MORE_HELP)]
+pub struct CompareArgs {
+    #[command(flatten)]
+    objects: Objects,
+    /// Its second site
+    #[arg(long, value_name = "STORE")]
+    to: String,
+    /// The bucket there, if it has another name
+    #[arg(long, value_name = "BUCKET", value_parser = bucket_name)]
+    to_bucket: Option<String>,
+    // Off by default, as it hides objects that only one site has deleted. Give it if the bucket's rule
+    // sends no markers. See `journal/a-second-site.md`.
+    /// Leave delete markers out
+    #[arg(long)]
+    without_markers: bool,
+    /// How many keys are compared at once
+    #[arg(long, default_value_t = 64, value_parser = clap::value_parser!(u16).range(1..=4096))]
+    jobs: u16,
+}
+
 #[derive(clap::Args)]
 struct Common {
+    #[command(flatten)]
+    objects: Objects,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(clap::Args)]
+struct Objects {
     /// The bucket to read
     #[arg(value_parser = bucket_name)]
     bucket: String,
@@ -69,8 +99,6 @@ struct Common {
     /// The store that has the bucket
     #[arg(long, value_name = "STORE")]
     from: String,
-    #[command(flatten)]
-    options: Options,
 }
 
 /// Copies a bucket with all its versions.
@@ -85,9 +113,17 @@ pub fn restore(args: RestoreArgs) -> Result<ExitCode> {
     args.common.plan(None, None, Task::Restore { as_of_s: args.as_of.unix_timestamp() })?.run()
 }
 
+/// Says how a bucket at a second site differs from the first site's.
+pub fn compare(args: CompareArgs) -> Result<ExitCode> {
+    let CompareArgs { objects, to, to_bucket, without_markers, jobs } = args;
+    let common = Common { objects, options: Options { jobs, ..Options::WITHOUT_A_COMMAND } };
+    let task = Task::Compare { skips_markers: without_markers };
+    common.plan(Some(store(&to, "TO")?), to_bucket, task)?.run()
+}
+
 impl Common {
     fn plan(self, to: Option<Store>, to_bucket: Option<String>, task: Task) -> Result<Plan> {
-        let Self { bucket, prefix, from, options } = self;
+        let Self { objects: Objects { bucket, prefix, from }, options } = self;
         let from = store(&from, "FROM")?;
         let to = to.unwrap_or_else(|| from.clone());
         let stall = (options.retry_for / 2).clamp(Duration::from_secs(10), Duration::from_secs(60));
@@ -99,30 +135,42 @@ impl Common {
 
 fn store(place: &str, side: &str) -> Result<Store> {
     let option = format!("--{}", side.to_lowercase());
-    let advice = format!("set CAIRN_{side}_ACCESS_KEY and CAIRN_{side}_SECRET_KEY");
     if Path::new(place).exists() {
         let Target { nodes, credentials, .. } = Target::from_cluster_file(place.as_ref(), "")?;
         return Ok(Store { nodes, credentials, session_token: None });
     }
-    ensure!(!place.contains('@'), "{option} must hold no key; {advice}");
+    ensure!(!place.contains('@'), "{option} must hold no key; {}", advice(side));
     ensure!(
         place.contains("://"),
         "{option} {place} is neither a cluster.json nor a URL that begins with http(s)://"
     );
-    let variable =
-        |name| std::env::var(format!("CAIRN_{side}_{name}")).ok().filter(|it| !it.is_empty());
-    let required = |name| variable(name).with_context(|| format!("{option} needs a key; {advice}"));
-    let session_token = variable("SESSION_TOKEN").map(TryInto::try_into).transpose();
+    let session_token = variable(side, "SESSION_TOKEN").map(TryInto::try_into).transpose();
     Ok(Store {
         nodes: place.split(',').map(|url| Node::parse(url, url, None)).collect::<Result<_>>()?,
-        credentials: Credentials {
-            access_key: required("ACCESS_KEY")?,
-            secret_key: required("SECRET_KEY")?,
-            region: variable("REGION").unwrap_or("us-east-1".into()),
-        },
+        credentials: credentials(side, &option)?,
         session_token: session_token
             .with_context(|| format!("CAIRN_{side}_SESSION_TOKEN is no token"))?,
     })
+}
+
+/// The key in the variables that begin with `CAIRN_` and `side`, for the store that `option` names.
+pub fn credentials(side: &str, option: &str) -> Result<Credentials> {
+    let required = |name| {
+        variable(side, name).with_context(|| format!("{option} needs a key; {}", advice(side)))
+    };
+    Ok(Credentials {
+        access_key: required("ACCESS_KEY")?,
+        secret_key: required("SECRET_KEY")?,
+        region: variable(side, "REGION").unwrap_or("us-east-1".into()),
+    })
+}
+
+fn variable(side: &str, name: &str) -> Option<String> {
+    std::env::var(format!("CAIRN_{side}_{name}")).ok().filter(|it| !it.is_empty())
+}
+
+fn advice(side: &str) -> String {
+    format!("set CAIRN_{side}_ACCESS_KEY and CAIRN_{side}_SECRET_KEY")
 }
 
 fn bucket_name(text: &str) -> Result<String, &'static str> {

@@ -19,6 +19,7 @@ use hyper::{HeaderMap, Method, Response};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 
+use crate::description::{text, version_id};
 use crate::error::{Error, Result, Side};
 use crate::xml::Element;
 pub use settings::Settings;
@@ -35,8 +36,11 @@ pub type Body = UnsyncBoxBody<Bytes, Error>;
 /// Where a store is, and the key for it.
 #[derive(Clone)]
 pub struct Store {
+    /// Its endpoints.
     pub nodes: Vec<Node>,
+    /// The key.
     pub credentials: Credentials,
+    /// Only for temporary credentials.
     pub session_token: Option<HeaderValue>,
 }
 
@@ -201,6 +205,15 @@ impl Bucket {
         }
         let body = self.collect(answer.into_body()).await?;
         Err(self.refusal(status.as_u16(), &Element::parse(&body).unwrap_or_default()))
+    }
+
+    /// Gives the marker's id.
+    pub async fn add_marker(&self, key: &str) -> Result<String> {
+        let answer = self.send(Request::new(Method::DELETE, key)).await?;
+        match text(answer.headers(), "x-amz-delete-marker") {
+            "true" => Ok(version_id(answer.headers())),
+            _ => Err(Error::Fatal(format!("{} made no delete marker", self.side))),
+        }
     }
 
     /// Makes a request that is answered in XML.

@@ -4,7 +4,6 @@
 //! a put carries it as `Content-MD5`, and an upload is completed only if its parts give the same ETag.
 //! Where the ETag proves nothing, the source is read twice, and both readings must agree.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,20 +17,13 @@ use crate::bucket::{Bucket, Request};
 use crate::description::{self, Description, Digest, ENCRYPTION, Tags, text, version_id};
 use crate::error::{Error, Result, Side, retry};
 use crate::ledger::{Ledger, Row, Stored};
-use crate::listing::{Listed, NULL, bare_etag};
+use crate::listing::bare_etag;
 use crate::lock::Lock;
+use crate::original::{Contents, Original, Piece, Stream, as_stored};
 
-/// Each as in its header, and as in XML.
-const CHECKSUMS: [(&str, &str); 5] = [
-    ("x-amz-checksum-crc32", "CRC32"),
-    ("x-amz-checksum-crc32c", "CRC32C"),
-    ("x-amz-checksum-crc64nvme", "CRC64NVME"),
-    ("x-amz-checksum-sha1", "SHA1"),
-    ("x-amz-checksum-sha256", "SHA256"),
-];
 const MIB: u64 = 1 << 20;
 const MAX_PUT_BYTES: u64 = 5 << 30;
-const MIN_PART_BYTES: u64 = 5 * MIB;
+pub const MIN_PART_BYTES: u64 = 5 * MIB;
 const MAX_PARTS: u64 = 10_000;
 /// The sizes of parts that common clients use.
 const USUAL_PART_MIB: [u64; 8] = [8, 5, 16, 15, 64, 50, 100, 128];
@@ -40,8 +32,8 @@ const PART_BYTES: u64 = 64 * MIB;
 const SMALL_BYTES: u64 = 256 << 10;
 
 /// The two buckets, and how to copy between them.
-pub struct Transfer {
-    pub source: Bucket,
+pub struct Transfer<S = Bucket> {
+    pub source: S,
     pub destination: Bucket,
     /// `None` in a restore.
     pub ledger: Option<Ledger>,
@@ -78,6 +70,15 @@ pub struct Options {
 }
 
 impl Options {
+    /// For a comparison, and for the parts of an object that goes to a second site.
+    pub const WITHOUT_A_COMMAND: Self = Self {
+        delete: false,
+        dry_run: false,
+        opaque_etags: false,
+        jobs: 64,
+        retry_for: Duration::from_secs(20),
+    };
+
     pub fn parts_at_once(&self) -> usize {
         usize::from(self.jobs).div_ceil(4)
     }
@@ -101,16 +102,6 @@ pub struct Write<'a> {
     pub row: Option<&'a Row>,
 }
 
-/// An object at the source.
-pub struct Original<'a> {
-    key: &'a str,
-    id: Option<&'a str>,
-    pub description: Description,
-    answer: HeaderMap,
-    /// Its bytes, if they have been asked for already.
-    body: Option<Incoming>,
-}
-
 /// What the destination received.
 struct Part {
     md5: [u8; 16],
@@ -119,15 +110,7 @@ struct Part {
     checksum: String,
 }
 
-/// How to ask the source for some of an object's bytes.
-#[derive(Clone)]
-enum Piece {
-    Whole,
-    Part(u64),
-    Range(Range<u64>),
-}
-
-impl Transfer {
+impl<S: Contents> Transfer<S> {
     pub fn carries(&self, extra: Extra) -> bool {
         !self.without.contains(&extra)
     }
@@ -167,26 +150,6 @@ impl Transfer {
         Ok((description, answer))
     }
 
-    /// Begins to read a version of the source.
-    pub async fn open<'a>(
-        &self,
-        method: Method,
-        key: &'a str,
-        version: &'a Listed,
-    ) -> Result<Original<'a>> {
-        let (id, has_body) = (self.source.id(&version.id), method == Method::GET);
-        let (description, answer) = self.describe(&self.source, method, key, id).await?;
-        let (head, body) = answer.into_parts();
-        if version.id == NULL && description.etag != version.etag {
-            return Err(Error::Changed);
-        } else if head.headers.contains_key("x-amz-missing-meta") {
-            return Err(Error::Object(
-                "it has metadata that the source cannot show; copy it by hand".into(),
-            ));
-        }
-        Ok(Original { key, id, description, answer: head.headers, body: has_body.then_some(body) })
-    }
-
     /// Writes `original` as the newest version of its key.
     pub async fn copy(&self, original: Original<'_>, write: &Write<'_>) -> Result<Stored> {
         let is_encrypted = self.encrypts(&original);
@@ -201,9 +164,10 @@ impl Transfer {
         })
     }
 
-    async fn send(&self, mut original: Original<'_>, write: &Write<'_>) -> Result<Stored> {
+    /// The same, with no advice that is only for the command line.
+    pub async fn send(&self, original: Original<'_>, write: &Write<'_>) -> Result<Stored> {
         let (body, Description { etag, size_bytes, .. }) =
-            (original.body.take(), &original.description);
+            (original.body.lock().take(), &original.description);
         if part_count(etag).is_none() && *size_bytes <= MAX_PUT_BYTES {
             return self.put(&original, body, write).await;
         }
@@ -266,7 +230,7 @@ impl Transfer {
     async fn put(
         &self,
         original: &Original<'_>,
-        mut body: Option<Incoming>,
+        mut body: Option<Stream>,
         write: &Write<'_>,
     ) -> Result<Stored> {
         let Original { key, description, answer, .. } = original;
@@ -287,7 +251,7 @@ impl Transfer {
         let put = self.creating(original, put)?;
         let body = match body {
             Some(body) => body,
-            None => self.get(original, &Piece::Whole).await?.0,
+            None => self.source.get(original, &Piece::Whole).await?.0,
         };
         match self.forward(put, body, description.size_bytes).await {
             Err(error) if error.has_code("BadDigest") => Err(mismatch()),
@@ -358,7 +322,7 @@ impl Transfer {
         upload_id: &str,
         number: u64,
     ) -> Result<Part> {
-        let (body, size_bytes) = self.get(original, piece).await?;
+        let (body, size_bytes) = self.source.get(original, piece).await?;
         let put = in_upload(Method::PUT, original.key, upload_id)
             .query("partNumber", &number.to_string());
         let answer = self.forward(put, body, size_bytes).await?;
@@ -377,18 +341,10 @@ impl Transfer {
     async fn pieces(&self, original: &Original<'_>) -> Result<Vec<Piece>> {
         let (size_bytes, count) =
             (original.description.size_bytes, part_count(&original.description.etag));
-        if let Some(count @ 2..) = count {
-            let first =
-                self.source.exchange(original.request(Method::HEAD, &Piece::Part(1))?).await?;
-            if !matches!(first.status().as_u16(), 400 | 416 | 501) {
-                let first = self.source.require_success(first).await?;
-                let length = text(first.headers(), "content-length").parse();
-                if text(first.headers(), "x-amz-mp-parts-count").parse() == Ok(count)
-                    && length.is_ok_and(|length| (MIN_PART_BYTES..size_bytes).contains(&length))
-                {
-                    return Ok((1..=count).map(Piece::Part).collect());
-                }
-            }
+        if let Some(count @ 2..) = count
+            && self.source.shows_parts(original, count).await?
+        {
+            return Ok((1..=count).map(Piece::Part).collect());
         }
         let part_bytes = guess_part_bytes(size_bytes, count);
         if size_bytes <= part_bytes {
@@ -398,24 +354,9 @@ impl Transfer {
         Ok(starts.map(|start| Piece::Range(start..size_bytes.min(start + part_bytes))).collect())
     }
 
-    async fn get(&self, original: &Original<'_>, piece: &Piece) -> Result<(Incoming, u64)> {
-        let answer = self.source.send(original.request(Method::GET, piece)?).await?;
-        let Description { etag, size_bytes, .. } =
-            Description::new(Side::Source, answer.headers())?;
-        let expected_bytes = match piece {
-            Piece::Whole => original.description.size_bytes,
-            Piece::Part(_) => size_bytes,
-            Piece::Range(range) => range.end - range.start,
-        };
-        if etag != original.description.etag || size_bytes != expected_bytes {
-            return Err(Error::malformed(Side::Source, "it has other bytes than were asked for"));
-        }
-        Ok((answer.into_body(), size_bytes))
-    }
-
     async fn hash(&self, original: &Original<'_>, piece: &Piece) -> Result<[u8; 16]> {
-        let ((body, _), mut md5) = (self.get(original, piece).await?, fast_md5::Md5::new());
-        let mut body = std::pin::pin!(self.source.stream(body));
+        let ((mut body, _), mut md5) =
+            (self.source.get(original, piece).await?, fast_md5::Md5::new());
         while let Some(bytes) = body.try_next().await? {
             md5.update(&bytes);
         }
@@ -423,14 +364,13 @@ impl Transfer {
     }
 
     /// Sends a body of the source on to the destination.
-    async fn forward(&self, put: Request, body: Incoming, size_bytes: u64) -> Result<HeaderMap> {
+    async fn forward(&self, put: Request, body: Stream, size_bytes: u64) -> Result<HeaderMap> {
         let progress = self.progress.clone();
         let put = if size_bytes <= SMALL_BYTES {
             progress.inc(size_bytes);
-            put.bytes(self.source.collect(body).await?)?
+            put.bytes(body.try_collect::<Vec<_>>().await?.concat())?
         } else {
-            let pieces =
-                self.source.stream(body).inspect_ok(move |it| progress.inc(it.len() as u64));
+            let pieces = body.inspect_ok(move |it| progress.inc(it.len() as u64));
             put.body(StreamBody::new(pieces.map_ok(Frame::data)).boxed_unsync(), size_bytes)?
         };
         Ok(self.destination.send(put).await?.into_parts().0.headers)
@@ -448,34 +388,6 @@ impl Transfer {
     fn has_md5s(&self, original: &Original<'_>) -> bool {
         !self.options.opaque_etags && !text(&original.answer, ENCRYPTION).starts_with("aws:kms")
     }
-}
-
-impl Original<'_> {
-    fn checksum(&self) -> Option<(&'static str, &'static str)> {
-        CHECKSUMS.into_iter().find(|(header, _)| self.answer.contains_key(*header))
-    }
-
-    /// Whether the checksum in `header` is that of the bytes, and not of the parts' checksums.
-    fn is_whole(&self, header: &str) -> bool {
-        !text(&self.answer, header).contains('-')
-    }
-
-    fn request(&self, method: Method, piece: &Piece) -> Result<Request> {
-        let request = as_stored(Request::new(method, self.key).version(self.id))?;
-        let request = request.header("if-match", format!("\"{}\"", self.description.etag))?;
-        match piece {
-            Piece::Whole => Ok(request),
-            Piece::Part(number) => Ok(request.query("partNumber", &number.to_string())),
-            Piece::Range(range) => {
-                request.header("range", format!("bytes={}-{}", range.start, range.end - 1))
-            }
-        }
-    }
-}
-
-/// Some stores unpack an object with `Content-Encoding: gzip` for a client that does not say this.
-fn as_stored(read: Request) -> Result<Request> {
-    read.header("accept-encoding", "gzip")
 }
 
 fn in_upload(method: Method, key: &str, upload_id: &str) -> Request {

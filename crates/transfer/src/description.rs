@@ -14,6 +14,8 @@ use crate::lock::Lock;
 
 pub const ENCRYPTION: &str = "x-amz-server-side-encryption";
 
+/// Where a copy at a second site names its original.
+pub const ORIGIN: &str = "x-amz-meta-original-version";
 /// Where a copy keeps the date of its original.
 const ORIGINAL_DATE: &str = "x-amz-meta-original-last-modified";
 const METADATA: &str = "x-amz-meta-";
@@ -80,6 +82,25 @@ impl Description {
         Ok(())
     }
 
+    pub fn name_origin(&mut self, origin: &str) -> Result<()> {
+        let origin = origin.try_into().map_err(|error| Error::malformed(Side::Source, error))?;
+        self.headers.insert(ORIGIN, origin);
+        Ok(())
+    }
+
+    pub fn is_like(&self, copy: &Self) -> bool {
+        self.digest() == copy.digest() && self.tags == copy.tags && self.lock == copy.lock
+    }
+
+    /// Gives its tags and lock to the version `id`, which is as `copy` says. False if that has them.
+    pub async fn amend(&self, copy: &Self, bucket: &Bucket, key: &str, id: &str) -> Result<bool> {
+        if self.tags != copy.tags {
+            set_tags(bucket, key, bucket.id(id), &self.tags).await?;
+        }
+        self.lock.replace(&copy.lock, bucket, key, id).await?;
+        Ok(self.tags != copy.tags || self.lock != copy.lock)
+    }
+
     /// Stands for what cannot change in a version.
     pub fn digest(&self) -> Digest {
         self.digest_with(&self.etag)
@@ -91,6 +112,7 @@ impl Description {
         let headers = self.headers.iter().filter(|(name, value)| {
             *name != "content-type" || !value.as_bytes().ends_with(b"/octet-stream")
         });
+        let headers = headers.filter(|it| it.0 != ORIGIN);
         let headers: BTreeMap<_, _> = headers
             .map(|(name, value)| (name.as_str(), decoded(value).as_bytes().to_vec()))
             .collect();
@@ -141,7 +163,7 @@ pub async fn tags(bucket: &Bucket, key: &str, id: Option<&str>) -> Result<Tags> 
     Ok(tags.map(|tag| (tag.text("Key").into(), tag.text("Value").into())).collect())
 }
 
-pub async fn set_tags(bucket: &Bucket, key: &str, id: Option<&str>, tags: &Tags) -> Result<()> {
+async fn set_tags(bucket: &Bucket, key: &str, id: Option<&str>, tags: &Tags) -> Result<()> {
     let mut document = String::from("<Tagging><TagSet>");
     for (key, value) in tags {
         let [key, value] = [key, value].map(quick_xml::escape::escape);

@@ -5,9 +5,12 @@ use std::time::{Duration, Instant};
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
+/// Of one step.
 pub type Result<T> = std::result::Result<T, Error>;
 
+/// One of the two stores.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+#[expect(missing_docs, reason = "each has its message")]
 pub enum Side {
     #[error("the source")]
     Source,
@@ -15,7 +18,9 @@ pub enum Side {
     Destination,
 }
 
+/// Why a step has failed. It holds no secret.
 #[derive(Clone, Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each has its message")]
 pub enum Error {
     /// The rest of such an answer is dropped, as it may repeat the request with its session token.
     #[error("{side} answered {status} {}", code.escape_debug())]
@@ -36,19 +41,19 @@ pub enum Error {
 }
 
 impl Error {
-    pub fn connection(side: Side, cause: impl Into<anyhow::Error>) -> Self {
+    pub(crate) fn connection(side: Side, cause: impl Into<anyhow::Error>) -> Self {
         Self::Connection(format!("a request to {side} failed: {:#}", cause.into()))
     }
 
-    pub fn malformed(side: Side, what: impl std::fmt::Display) -> Self {
+    pub(crate) fn malformed(side: Side, what: impl std::fmt::Display) -> Self {
         Self::Object(format!("cannot understand an answer of {side}: {what}"))
     }
 
-    pub fn status(&self) -> Option<u16> {
+    pub(crate) fn status(&self) -> Option<u16> {
         if let Self::Status { status, .. } = self { Some(*status) } else { None }
     }
 
-    pub fn has_code(&self, wanted: &str) -> bool {
+    pub(crate) fn has_code(&self, wanted: &str) -> bool {
         matches!(self, Self::Status { code, .. } if code == wanted)
     }
 

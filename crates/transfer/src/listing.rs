@@ -1,6 +1,6 @@
 //! A bucket's keys in order, each with all its versions.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use hyper::Method;
@@ -46,12 +46,27 @@ pub struct Listing<'a> {
     /// What has been fetched and not taken, newest first. The last key may go on in the next page.
     fetched: BTreeMap<String, Vec<Listed>>,
     last_taken: String,
+    /// Whether only the key that equals the prefix is wanted.
+    is_of_one: bool,
 }
 
 impl<'a> Listing<'a> {
     pub fn new(bucket: &'a Bucket, prefix: &'a str, patience: Duration) -> Self {
         let (next, fetched) = (Some(Vec::new()), BTreeMap::new());
-        Self { bucket, prefix, patience, next, fetched, last_taken: String::new() }
+        Self {
+            bucket,
+            prefix,
+            patience,
+            next,
+            fetched,
+            last_taken: String::new(),
+            is_of_one: false,
+        }
+    }
+
+    /// The versions of one key, oldest first, after one attempt.
+    pub async fn of_one(bucket: &'a Bucket, key: &'a str) -> Result<Vec<Listed>> {
+        Self { is_of_one: true, ..Self::new(bucket, key, Duration::ZERO) }.take(key).await
     }
 
     /// The next key.
@@ -82,6 +97,13 @@ impl<'a> Listing<'a> {
         for (name, value) in self.next.iter().flatten() {
             request = request.query(name, value);
         }
+        if self.is_of_one {
+            // Cairn then asks three disks, and not all. Other stores pass over it.
+            request = request.query("x-exact-key", "true");
+            if self.fetched.is_empty() {
+                request = request.query("max-keys", "20");
+            }
+        }
         self.bucket
             .document(request.query("encoding-type", "url").query("prefix", self.prefix))
             .await
@@ -109,16 +131,22 @@ impl<'a> Listing<'a> {
             _ => return Err(malformed("a listing does not say where it goes on")),
         };
 
-        let mut rows = Vec::new();
+        let (mut rows, mut earliest) = (Vec::new(), HashMap::new());
         for row in &page.children {
             if ["Contents", "Version", "DeleteMarker"].contains(&row.name.as_str()) {
                 let time = parse_time(row.text("LastModified"));
-                rows.push((time.map_err(|_| malformed("a date in a listing"))?, row));
+                let time = time.map_err(|_| malformed("a date in a listing"))?;
+                // Two puts that have raced may be dated the other way round, and must keep their order.
+                let place = earliest.entry((row.text("Key"), &row.name)).or_insert(time);
+                *place = time.min(*place);
+                rows.push((*place, time, row));
             }
         }
         // Some stores list markers apart from versions. Among equal dates, the order is the answer's.
-        rows.sort_by_key(|&(time, row)| (row.text("IsLatest") != "true", std::cmp::Reverse(time)));
-        for (time, row) in rows {
+        rows.sort_by_key(|&(place, _, row)| {
+            (row.text("IsLatest") != "true", std::cmp::Reverse(place))
+        });
+        for (_, time, row) in rows {
             let key = decode(row.text("Key"))?;
             if key <= self.last_taken || !key.starts_with(self.prefix) {
                 return Err(malformed(&format!("a listing has the key {key:?} out of its order")));

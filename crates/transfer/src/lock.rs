@@ -1,14 +1,18 @@
 //! A version's retention and legal hold.
 
-use hyper::Method;
+use hyper::{HeaderMap, Method};
 use time::format_description::well_known::Rfc3339;
 use time::{Duration, OffsetDateTime};
 
 use crate::bucket::{Bucket, Request};
-use crate::error::{Error, Result};
+use crate::description::text;
+use crate::error::{Error, Result, Side};
 use crate::listing::parse_time;
 use crate::xml::Element;
 
+const MODE: &str = "x-amz-object-lock-mode";
+const UNTIL: &str = "x-amz-object-lock-retain-until-date";
+const HOLD: &str = "x-amz-object-lock-legal-hold";
 const BYPASS: &str = "x-amz-bypass-governance-retention";
 
 #[derive(Clone, Default, PartialEq)]
@@ -31,10 +35,20 @@ impl Lock {
             }
         };
         let (retention, hold) = tokio::try_join!(read("retention"), read("legal-hold"))?;
-        let mut lock = Self { retention: None, is_held: hold.text("Status") == "ON" };
-        if let mode @ ("GOVERNANCE" | "COMPLIANCE") = retention.text("Mode") {
-            let malformed = || Error::malformed(bucket.side, "the date of a retention");
-            let until = parse_time(retention.text("RetainUntilDate")).map_err(|_| malformed())?;
+        let [mode, until] = ["Mode", "RetainUntilDate"].map(|it| retention.text(it));
+        Self::of(bucket.side, [mode, until, hold.text("Status")])
+    }
+
+    /// From headers that are known to leave nothing out.
+    pub fn in_headers(side: Side, headers: &HeaderMap) -> Result<Self> {
+        Self::of(side, [MODE, UNTIL, HOLD].map(|it| text(headers, it)))
+    }
+
+    fn of(side: Side, [mode, until, hold]: [&str; 3]) -> Result<Self> {
+        let mut lock = Self { retention: None, is_held: hold == "ON" };
+        if let "GOVERNANCE" | "COMPLIANCE" = mode {
+            let malformed = || Error::malformed(side, "the date of a retention");
+            let until = parse_time(until).map_err(|_| malformed())?;
             let until = until.saturating_add(Duration::SECOND - Duration::NANOSECOND);
             let until = OffsetDateTime::from_unix_timestamp(until.unix_timestamp());
             let until = until.map_err(|_| malformed())?;
@@ -55,15 +69,9 @@ impl Lock {
     /// Makes `request` create an object with this lock.
     pub fn apply(&self, mut request: Request) -> Result<Request> {
         if let Some((mode, until)) = &self.retention {
-            request = request
-                .header("x-amz-object-lock-mode", mode)?
-                .header("x-amz-object-lock-retain-until-date", until)?;
+            request = request.header(MODE, mode)?.header(UNTIL, until)?;
         }
-        if self.is_held {
-            request.header("x-amz-object-lock-legal-hold", "ON")
-        } else {
-            Ok(request)
-        }
+        if self.is_held { request.header(HOLD, "ON") } else { Ok(request) }
     }
 
     /// Gives this lock to a version that has the lock `old`.

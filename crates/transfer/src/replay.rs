@@ -10,7 +10,7 @@ use hyper::{HeaderMap, Method};
 
 use crate::bucket::Request;
 use crate::copy::{Extra, Transfer, Write};
-use crate::description::{self, Description, text, version_id};
+use crate::description::Description;
 use crate::error::{Error, Result, Side};
 use crate::ledger::{Ledger, Row, Stage, Stored};
 use crate::listing::{Listed, NULL};
@@ -204,10 +204,7 @@ impl Replay<'_> {
             return Ok(Some(Outcome::Unchanged));
         }
         if !options.dry_run {
-            if original.tags != copy.tags {
-                description::set_tags(destination, key, destination.id(id), &original.tags).await?;
-            }
-            original.lock.replace(&copy.lock, destination, key, id).await?;
+            original.amend(&copy, destination, key, id).await?;
         }
         Ok(Some(Outcome::Updated))
     }
@@ -220,11 +217,7 @@ impl Replay<'_> {
         let mut lock = Lock::default();
         let stored = if version.is_marker {
             transfer.record(key, &row).await?;
-            let answer = transfer.destination.send(Request::new(Method::DELETE, key)).await?;
-            if text(answer.headers(), "x-amz-delete-marker") != "true" {
-                return Err(Error::Fatal("the destination made no delete marker".into()));
-            }
-            Stored { id: version_id(answer.headers()), etag: String::new() }
+            Stored { id: transfer.destination.add_marker(key).await?, etag: String::new() }
         } else {
             let method = if version.is_in_parts() { Method::HEAD } else { Method::GET };
             let mut original = transfer.open(method, key, version).await?;

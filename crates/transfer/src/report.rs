@@ -15,7 +15,7 @@ const LOG_EVERY: Duration = Duration::from_secs(10);
 /// Nothing failed, but the keys that were printed are not as at the source. 2 is for a wrong command line.
 const DIFFERS: u8 = 3;
 
-/// What became of a version in an import, or of a key in a restore.
+/// What became of a version in an import, or of a key in a restore. Or how two sites compare in one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Outcome {
     Copied,
@@ -29,11 +29,20 @@ pub enum Outcome {
     Kept,
     Extra,
     Left,
+    Equal,
+    /// Only the second site has it, as deletes by id do not travel.
+    Outlived,
+    /// The second site has it twice.
+    Repeated,
+    Missing,
+    Misplaced,
+    Differs,
+    Foreign,
 }
 
 impl Outcome {
     /// Why it needs a person's attention, if it does.
-    fn trouble(self) -> Option<&'static str> {
+    pub fn trouble(self) -> Option<&'static str> {
         Some(match self {
             Self::Changed => "it has changed since it was listed; run this again",
             Self::Kept => {
@@ -43,6 +52,10 @@ impl Outcome {
             Self::Left => {
                 "the source will not read it without a key of its own (SSE-C); copy it by hand"
             }
+            Self::Missing => "the second site lacks it",
+            Self::Misplaced => "the second site has its key's history in another order",
+            Self::Differs => "its copy has another ETag, other headers or tags, or another lock",
+            Self::Foreign => "somebody has written it at the second site",
             _ => return None,
         })
     }
@@ -129,10 +142,12 @@ impl Report {
     fn summary(&self) -> String {
         let counts = self.counts.iter().map(|(&it, count)| format!("{count} {}, ", self.name(it)));
         let (sent, seconds) = (self.progress.position(), self.progress.elapsed().as_secs_f64());
+        let counts = format!("{}{} failed", counts.collect::<String>(), self.failures);
+        if self.counts.keys().any(|&it| it >= Outcome::Equal) {
+            return counts;
+        }
         format!(
-            "{}{} failed; sent {} in {seconds:.1} s, {}/s",
-            counts.collect::<String>(),
-            self.failures,
+            "{counts}; sent {} in {seconds:.1} s, {}/s",
             HumanBytes(sent),
             HumanBytes((sent as f64 / seconds) as u64)
         )
@@ -153,6 +168,13 @@ impl Report {
             (Outcome::Extra, _) => "extra",
             (Outcome::Changed, _) => "changed",
             (Outcome::Left, _) => "left",
+            (Outcome::Equal, _) => "equal",
+            (Outcome::Outlived, _) => "outlived",
+            (Outcome::Repeated, _) => "repeated",
+            (Outcome::Missing, _) => "missing",
+            (Outcome::Misplaced, _) => "misplaced",
+            (Outcome::Differs, _) => "different",
+            (Outcome::Foreign, _) => "foreign",
         }
     }
 

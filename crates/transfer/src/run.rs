@@ -22,6 +22,7 @@ use crate::replay::Replay;
 use crate::report::{Notes, Report};
 
 const PAGE_KEYS: usize = 1000;
+const SECOND_LOOK_AFTER: Duration = Duration::from_secs(1);
 const SHOW_EVERY: Duration = Duration::from_millis(200);
 
 /// What a command line asks for.
@@ -36,6 +37,7 @@ pub struct Plan {
 pub enum Task {
     Import { state: PathBuf, is_quick: bool, without: Vec<Extra> },
     Restore { as_of_s: i64 },
+    Compare { skips_markers: bool },
 }
 
 /// A key, and its versions on both sides. A restore has only one side.
@@ -98,6 +100,14 @@ impl Plan {
                 );
                 (None, false, Vec::new())
             }
+            Task::Compare { .. } => {
+                let are_versioned = [&source, &destination].map(|it| it.settings.has_versions());
+                ensure!(
+                    are_versioned == [true; 2],
+                    "a second site and its first both have versioning"
+                );
+                (None, false, Vec::new())
+            }
             Task::Import { state, is_quick, without } => {
                 Settings::check_import(&source.settings, &destination.settings, &destination.name)?;
                 // Amazon changes a bucket's date along with its policy, so the source is known by its endpoint.
@@ -127,10 +137,11 @@ impl Plan {
 impl Pass {
     /// Walks both listings side by side, so that no request is needed to learn what the destination has.
     async fn list(&self, jobs: mpsc::Sender<Job>) -> Result<()> {
-        let Transfer { source, destination, ledger, options, .. } = &self.transfer;
+        let Transfer { source, destination, options, .. } = &self.transfer;
+        let has_two_sides = !matches!(self.task, Task::Restore { .. });
         let listing = |bucket| Listing::new(bucket, &self.prefix, options.retry_for);
         let (mut originals, mut copies) =
-            (listing(source), ledger.as_ref().map(|_| listing(destination)));
+            (listing(source), has_two_sides.then(|| listing(destination)));
         loop {
             let next_copy = async {
                 let Some(copies) = &mut copies else { return Ok(None) };
@@ -187,6 +198,9 @@ impl Pass {
             outcome.into_iter().for_each(|outcome| notes.add("", outcome));
             return Ok(());
         }
+        if let Task::Compare { skips_markers } = self.task {
+            return self.compare(job, notes, skips_markers).await;
+        }
         let ledger = transfer.ledger.as_ref().expect("an import has a ledger");
         let replay = Replay { transfer, ledger, key, notes };
         if is_first {
@@ -194,8 +208,24 @@ impl Pass {
         }
         // A write that got no answer may have happened.
         notes.stopped_at("");
-        let found = Listing::new(&transfer.destination, key, Duration::ZERO).take(key).await?;
+        let found = Listing::of_one(&transfer.destination, key).await?;
         replay.run(wanted, &found).await
+    }
+
+    /// A key that differs gets a second look, as a write may have been on its way.
+    async fn compare(&self, job: &Job, notes: &Notes, skips_markers: bool) -> Result<()> {
+        let (transfer, Job { key, wanted, found }) = (&self.transfer, job);
+        let outcomes = match transfer.compare_sites(key, [wanted, found], skips_markers).await {
+            Ok(outcomes) if outcomes.iter().all(|it| it.1.trouble().is_none()) => outcomes,
+            _ => {
+                tokio::time::sleep(SECOND_LOOK_AFTER).await;
+                let found = Listing::of_one(&transfer.destination, key).await?;
+                let wanted = Listing::of_one(&transfer.source, key).await?;
+                transfer.compare_sites(key, [&wanted, &found], skips_markers).await?
+            }
+        };
+        outcomes.into_iter().for_each(|(id, outcome)| notes.add(&id, outcome));
+        Ok(())
     }
 
     fn write_map(&self) -> anyhow::Result<()> {

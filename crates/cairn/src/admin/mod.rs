@@ -2,6 +2,7 @@
 //! bucket or object. Everything else needs the token.
 
 mod access;
+pub mod adoption;
 pub mod api;
 mod commands;
 mod console;
@@ -86,6 +87,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .merge(plots::routes())
         .merge(put_back::routes())
         .merge(settings::routes())
+        .merge(adoption::routes())
         .merge(time::routes())
         .merge(traffic::routes())
         .merge(disputes::routes())

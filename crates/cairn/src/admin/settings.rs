@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
+use cairn_cluster::Host;
 use cairn_map::{Change, Map, SavedSettings, Topic};
 use serde::{Deserialize, Serialize};
 
@@ -75,7 +76,8 @@ async fn restore(daemon: &Daemon, saved: SavedSettings) -> Result<Restored> {
     let map = host.node().refresh().await?;
     ensure!(
         saved.cluster == map.cluster(),
-        "these settings were saved from another cluster; name the file of this one's backup"
+        "these settings were saved from another cluster; name the file of this one's backup, or run \
+         `adopt-settings` if this cluster takes that one's place"
     );
     // Any disk may know of a later revocation.
     ensure!(
@@ -91,19 +93,24 @@ async fn restore(daemon: &Daemon, saved: SavedSettings) -> Result<Restored> {
             Ok(changes) => {
                 tracing::info!(what = item.name, "an operator is restoring a setting");
                 for change in changes {
-                    match change {
-                        Change::Configure { bucket, setting } => {
-                            host.coordinator().configure(bucket, setting).await?;
-                        }
-                        Change::SetTerms { topic, text } if topic.bears_on_rights() => {
-                            host.coordinator().set_terms(topic, &text).await?;
-                        }
-                        change => drop(host.restore_guard().reshape(change).await?),
-                    }
+                    make(host, change).await?;
                 }
                 outcome.restored += 1;
             }
         }
     }
     Ok(outcome)
+}
+
+pub(super) async fn make(host: &Host, change: Change) -> Result<()> {
+    match change {
+        Change::Configure { bucket, setting } => {
+            host.coordinator().configure(bucket, setting).await?
+        }
+        Change::SetTerms { topic, text } if topic.bears_on_rights() => {
+            host.coordinator().set_terms(topic, &text).await?;
+        }
+        change => drop(host.restore_guard().reshape(change).await?),
+    }
+    Ok(())
 }

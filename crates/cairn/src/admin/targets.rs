@@ -19,7 +19,7 @@ use super::objects::refused;
 use super::status::NODES_AT_ONCE;
 use super::{Answer, Shared, unavailable};
 use crate::daemon::{AdminCall, Daemon};
-use crate::targets::{Address, check_name};
+use crate::targets::{Address, arn, check_name};
 
 pub const PATH: &str = "/v1/targets";
 /// Every node keeps each address in memory.
@@ -51,14 +51,14 @@ pub struct TargetStatus {
     pub backlog: u64,
     /// How long the oldest has.
     pub backlog_age_s: u64,
+    /// The age of the oldest write that it may lack, even one that has yet to reach the spool.
+    pub lag_s: u64,
+    /// If it is a second site, the buckets whose existing objects are still being listed for it.
+    pub unlisted: Option<Vec<String>>,
     /// How many batches of them are damaged.
     pub damaged_batches: u64,
     /// Why it did not take them, as some node last saw that.
     pub failure: Option<String>,
-}
-
-pub fn arn(name: &str) -> String {
-    [cairn_s3::TARGET_ARN, name].concat()
 }
 
 /// These need the token.
@@ -79,12 +79,18 @@ async fn take(State(daemon): Shared, Json(step): Json<Step>) -> Answer<Json<Valu
             check_name(&name).and_then(|()| address.check()).map_err(bad)?;
             let text = serde_json::to_string(&address).expect("it is plain data");
             if text.len() > MAX_ADDRESS_BYTES {
-                return Err(bad("the URL, the token and the authorities may take 32 KiB together"));
+                return Err(bad(
+                    "a target's URLs, secrets and authorities may take 32 KiB together",
+                ));
+            } else if is_a_site(&map, &name)
+                .is_some_and(|it| it != matches!(address, Address::S3(_)))
+            {
+                return Err(bad("a target of another kind has that name; remove it first"));
             }
             tracing::info!(name, address = address.describe(), "an operator adds a target");
             host.feed.prepare_spool().await.map_err(refused)?;
             set(host, &name, &text).await?;
-            json!({ "name": name, "arn": arn(&name), "address": address.describe() })
+            json!({ "name": name, "arn": address.arn(&name), "address": address.describe() })
         }
         Step::Remove { name } => {
             check_name(&name).map_err(bad)?;
@@ -105,6 +111,16 @@ async fn take(State(daemon): Shared, Json(step): Json<Step>) -> Answer<Json<Valu
     }))
 }
 
+/// `None` if there is no such target, or nothing tells its kind.
+fn is_a_site(map: &Map, name: &str) -> Option<bool> {
+    if let Target::At(text) = map.target(name) {
+        return Some(matches!(Address::parse(text).ok()?, Address::S3(_)));
+    }
+    Some(
+        map.buckets_feeding(name).next()?.settings.replication.0.iter().any(|it| it.target == name),
+    )
+}
+
 async fn set(host: &Host, name: &str, text: &str) -> Answer<()> {
     let change = Change::SetTerms { topic: Topic::Target(name.into()), text: text.into() };
     match host.restore_guard().reshape(change).await {
@@ -117,14 +133,15 @@ async fn set(host: &Host, name: &str, text: &str) -> Answer<()> {
 /// Asks no node if the cluster has never had a target.
 pub(super) async fn statuses(daemon: &Daemon, map: &Map) -> Vec<TargetStatus> {
     let has_spool = map.buckets().any(|it| cairn_cluster::feed::is_spool(&it.name));
-    let ask = |node| daemon.send::<BTreeMap<String, TargetState>>(node, AdminCall::Targets);
+    let ask = |node| daemon.send::<(BTreeMap<String, TargetState>, u64)>(node, AdminCall::Targets);
     let asked = Vec::from_iter(map.nodes().filter(|_| has_spool).map(ask));
     let answers: Vec<_> = stream::iter(asked).buffer_unordered(NODES_AT_ONCE).collect().await;
     let named = map.fed_buckets().flat_map(|it| it.settings.feed_rules()).map(|it| &*it.target);
     let mut all = BTreeMap::from_iter(
         map.targets().chain(named).map(|it| (it.to_owned(), TargetState::default())),
     );
-    for (name, state) in answers.into_iter().flatten().flatten() {
+    let unspooled_s = answers.iter().flatten().map(|it| it.1).max().unwrap_or(0);
+    for (name, state) in answers.into_iter().flatten().flat_map(|it| it.0) {
         let is_removed = matches!(map.target(&name), Target::Removed(_));
         if all.contains_key(&name) || (!is_removed && state.backlog.records > 0) {
             let sum = all.entry(name).or_default();
@@ -132,11 +149,19 @@ pub(super) async fn statuses(daemon: &Daemon, map: &Map) -> Vec<TargetStatus> {
             sum.failure = sum.failure.take().or(state.failure);
         }
     }
+    let mut unlisted = BTreeMap::new();
+    for name in Vec::from_iter(all.keys().filter(|it| is_a_site(map, it) == Some(true))) {
+        if let Some(replicator) = daemon.replicator.get() {
+            unlisted.insert(name.clone(), replicator.unlisted(name).await);
+        }
+    }
     let now_ms = daemon.host().map_or(0, |it| it.node().env.runtime.wall_ms());
     let status = |(name, TargetState { backlog, failure, .. }): (String, _)| {
         let Backlog { records, damaged_batches, .. } = backlog;
         TargetStatus {
-            arn: arn(&name),
+            arn: arn(&name, is_a_site(map, &name) == Some(true)),
+            lag_s: backlog.age_s(now_ms).max(unspooled_s),
+            unlisted: unlisted.get(&name).cloned(),
             address: match map.target(&name) {
                 Target::At(text) => {
                     Some(Address::parse(text).map_or_else(|it| it, |it| it.describe()))
@@ -156,10 +181,24 @@ pub(super) async fn statuses(daemon: &Daemon, map: &Map) -> Vec<TargetStatus> {
 }
 
 impl TargetStatus {
-    /// What waits for it, if anything does.
+    /// What waits for it, if anything does. A second site always has its line.
     pub fn describe_backlog(&self) -> Option<String> {
         let age = humantime::format_duration(Duration::from_secs(self.backlog_age_s));
         let why = self.failure.as_ref().map(|it| format!(": {it}")).unwrap_or_default();
+        if let Some(unlisted) = self.unlisted.as_ref().filter(|_| !self.buckets.is_empty()) {
+            let lag = humantime::format_duration(Duration::from_secs(self.lag_s));
+            let listing = match unlisted.is_empty() {
+                true => String::new(),
+                false => format!(
+                    ", and the existing objects of {} still to be listed",
+                    unlisted.join(", ")
+                ),
+            };
+            let (name, backlog) = (&self.name, self.backlog);
+            return Some(format!(
+                "the second site {name} is {lag} behind, with a backlog of {backlog} writes{listing}{why}"
+            ));
+        }
         (self.backlog > 0).then(|| {
             format!(
                 "the target {} has a backlog of {} events, for up to {age}{why}",

@@ -192,7 +192,10 @@ impl Daemon {
                 self.add_disks(Some(path), Leave { given_up, ..Format::Anything.into() }).await?
             }
             AdminCall::GiveUpFlash => self.give_up_flash().await?,
-            AdminCall::Targets => return Ok(to_value(self.host()?.feed.targets())?),
+            AdminCall::Targets => {
+                let feed = &self.host()?.feed;
+                return Ok(to_value((feed.targets(), feed.lag().as_secs()))?);
+            }
             AdminCall::Jobs => return Ok(to_value(self.host()?.node().jobs())?),
             AdminCall::IsFinishing => return Ok(self.is_finishing().into()),
             AdminCall::IsStopping => return Ok(self.stopping.get().is_some().into()),

@@ -4,6 +4,7 @@ use std::fmt;
 
 use cairn_cluster::Host;
 use cairn_cluster::feed::TargetState;
+use cairn_replication::Site;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet};
 use prometheus_client::metrics::MetricType::{self, Counter, Gauge};
 
@@ -31,6 +32,13 @@ pub fn encode(out: &mut DescriptorEncoder, host: &Host) -> fmt::Result {
                 _ => metric.encode_gauge(&value)?,
             }
         }
+    }
+    let help = "How long the oldest write has waited that this node owes a second site";
+    let (mut family, map) =
+        (out.encode_descriptor("replication_lag_seconds", help, None, Gauge)?, host.node().map());
+    for (target, state) in targets.iter().filter(|it| Site::named(&map, it.0).is_some()) {
+        let lag_s = state.backlog.age_s(now_ms).max(host.feed.lag().as_secs());
+        family.encode_family(&[("target", target.as_str())])?.encode_gauge(&lag_s)?;
     }
     Ok(())
 }

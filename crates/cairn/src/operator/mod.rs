@@ -107,6 +107,16 @@ enum Action {
         /// What `save-settings` wrote
         file: PathBuf,
     },
+    /// Gives this cluster the buckets, keys, rights and settings of another, whose place it takes
+    AdoptSettings {
+        /// What `save-settings` wrote there
+        file: PathBuf,
+        // Off by default, as no application could then use the buckets. Give it before they are filled.
+        // See `journal/a-second-site.md`.
+        /// Only make the buckets, with their versioning and Object Lock, so that copies can fill them
+        #[arg(long)]
+        only_buckets: bool,
+    },
     /// Lists the objects that a restore has left disputed, as they may have been deleted
     Disputes(disputes::Selection),
     /// Keeps or deletes the disputed objects. Fails if it leaves any, and names them
@@ -132,6 +142,9 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
         Action::PutBack(export) => return export.run(&args, &client),
         Action::SaveSettings { file } => settings::save(&args, &client, file),
         Action::RestoreSettings { file } => settings::restore(&args, &client, file),
+        Action::AdoptSettings { file, only_buckets } => {
+            settings::adopt(&args, &client, file, *only_buckets)
+        }
         Action::Disputes(selection) => selection.list(&args, &client, &status),
         Action::SettleDisputes(order) => order.run(&args, &client, &status),
         Action::Encryption(action) => action.run(&args, &client),

@@ -5,9 +5,11 @@ mod webhook;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use cairn_cluster::feed::{Courier, Left, Record};
+use cairn_replication::{Replicator, SITE_ARN, Site};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -21,6 +23,7 @@ const MAX_NAME_CHARS: usize = 63;
 #[serde(rename_all = "snake_case")]
 pub enum Address {
     Webhook(Webhook),
+    S3(Site),
 }
 
 impl Address {
@@ -31,15 +34,28 @@ impl Address {
 
     /// Fails, with no secret in the reason, unless it can be tried.
     pub fn check(&self) -> Result<()> {
-        let Self::Webhook(webhook) = self;
-        webhook.client().map(drop)
+        match self {
+            Self::Webhook(webhook) => webhook.client().map(drop),
+            Self::S3(site) => site.check(),
+        }
+    }
+
+    /// What a bucket's rules call it, if this is its `name`.
+    pub fn arn(&self, name: &str) -> String {
+        arn(name, matches!(self, Self::S3(_)))
     }
 
     /// Enough to tell it from others, and no secret.
     pub fn describe(&self) -> String {
-        let Self::Webhook(webhook) = self;
-        format!("webhook at {}", webhook.origin())
+        match self {
+            Self::Webhook(webhook) => format!("webhook at {}", webhook.origin()),
+            Self::S3(site) => site.describe(),
+        }
     }
+}
+
+pub fn arn(name: &str, is_a_site: bool) -> String {
+    [if is_a_site { SITE_ARN } else { cairn_s3::TARGET_ARN }, name].concat()
 }
 
 /// A name goes into an ARN, a label of a metric and the names of objects as it is.
@@ -55,20 +71,25 @@ pub fn check_name(name: &str) -> Result<()> {
 /// Delivers to any kind of target.
 pub struct Couriers {
     region: String,
+    replicator: Replicator,
     /// By target: the address that each was made for, and its connections.
     clients: Mutex<BTreeMap<String, (String, Arc<webhook::Client>)>>,
 }
 
 impl Couriers {
-    pub fn new(region: &str) -> Arc<Self> {
-        Arc::new(Self { region: region.into(), clients: Mutex::default() })
+    pub fn new(region: &str, replicator: Replicator) -> Arc<Self> {
+        Arc::new(Self { region: region.into(), replicator, clients: Mutex::default() })
     }
 
-    async fn client(&self, target: &str, address: &str) -> Result<Arc<webhook::Client>, String> {
+    async fn client(
+        &self,
+        target: &str,
+        address: &str,
+        webhook: Webhook,
+    ) -> Result<Arc<webhook::Client>, String> {
         if let Some((_, client)) = self.clients.lock().get(target).filter(|it| it.0 == address) {
             return Ok(client.clone());
         }
-        let Address::Webhook(webhook) = Address::parse(address)?;
         let client =
             Arc::new(blocking(move || webhook.client().map_err(|it| it.to_string())).await?);
         self.clients.lock().insert(target.into(), (address.into(), client.clone()));
@@ -82,10 +103,13 @@ impl Courier for Couriers {
         target: &'a str,
         address: &'a str,
         records: &'a [Record],
-        _: Option<std::time::Duration>,
+        patience: Option<Duration>,
     ) -> BoxFuture<'a, Result<Left, String>> {
         Box::pin(async move {
-            let client = self.client(target, address).await?;
+            let Address::Webhook(webhook) = Address::parse(address)? else {
+                return self.replicator.deliver(target, address, records, patience).await;
+            };
+            let client = self.client(target, address, webhook).await?;
             for records in records.chunks(webhook::RECORDS_PER_POST) {
                 let (client, body) = (client.clone(), events::document(records, &self.region));
                 blocking(move || client.post(&body)).await?;

@@ -12,6 +12,7 @@ mod harness;
 mod hosts;
 mod policies;
 mod rotten_tags;
+mod second_site;
 mod small_extents;
 mod traffic;
 

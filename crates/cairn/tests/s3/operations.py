@@ -8,7 +8,7 @@ import re
 import uuid
 
 from botocore.exceptions import ClientError
-from support import CLUSTER, BucketTest
+from support import CLUSTER, ENDPOINTS, BucketTest
 from wire import Answer, Form, Request
 
 RIGHTS = READ, WRITE, OWNER = "read", "write", "owner"
@@ -50,6 +50,21 @@ def block(is_on):
     return {"PublicAccessBlockConfiguration": {"BlockPublicPolicy": is_on}}
 
 
+def replication(bucket, prefix):
+    """It is disabled, so nothing is sent."""
+    rule = {"Status": "Disabled", "Prefix": prefix, "Destination": {"Bucket": f"arn:aws:s3:::{bucket}"}}
+    return {"Bucket": bucket, "ReplicationConfiguration": {"Role": "", "Rules": [rule]}}
+
+
+def add_second_site(bucket):
+    """It has the bucket's name."""
+    site = {"endpoints": [ENDPOINTS[0]], "access_key": "none", "secret_key": "none", "region": "none", "buckets": {bucket: "none"}}
+    step = {"step": "add", "name": bucket, "address": {"s3": site}}
+    headers = {"Authorization": f"Bearer {CLUSTER['admin_token']}", "Content-Type": "application/json"}
+    answer = Request("PUT", CLUSTER["nodes"][0]["admin"] + "/v1/targets", json.dumps(step).encode(), headers).send()
+    assert answer.status == 200, answer.body
+
+
 class Scene:
     """A bucket with an object and an open upload, an empty bucket, one with a lock, and a name that is free."""
 
@@ -69,6 +84,8 @@ class Scene:
         s3.put_bucket_tagging(**self.bucket, Tagging={"TagSet": [{"Key": "of", "Value": "bucket"}]})
         s3.put_bucket_lifecycle_configuration(**self.bucket, **lifecycle(30))
         s3.put_bucket_encryption(**self.locked, **ENCRYPTION)
+        add_second_site(locked)
+        s3.put_bucket_replication(**replication(locked, "a"))
         s3.put_bucket_policy(**policy(full, "forbidden"))
         s3.put_public_access_block(**self.bucket, **block(True))
         s3.put_bucket_ownership_controls(**self.bucket, **ownership("ObjectWriter"))
@@ -88,6 +105,7 @@ class Scene:
             s3.get_bucket_tagging(**self.bucket),
             s3.get_bucket_lifecycle_configuration(**self.bucket),
             s3.get_bucket_encryption(**self.locked),
+            s3.get_bucket_replication(**self.locked),
             s3.get_bucket_policy(**self.bucket),
             s3.get_public_access_block(**self.bucket),
             s3.get_bucket_ownership_controls(**self.bucket),
@@ -133,6 +151,9 @@ OPERATIONS = {
     "DeleteBucketEncryption": (OWNER, lambda it: it.locked),
     "GetBucketNotificationConfiguration": (OWNER, lambda it: it.bucket),
     "PutBucketNotificationConfiguration": (OWNER, lambda it: it.bucket | {"NotificationConfiguration": {}}),
+    "GetBucketReplication": (OWNER, lambda it: it.locked),
+    "PutBucketReplication": (OWNER, lambda it: replication(it.names[2], "b")),
+    "DeleteBucketReplication": (OWNER, lambda it: it.locked),
     "GetBucketSetting": (OWNER, lambda it: it.bucket),
     "PutBucketSetting": (OWNER, lambda it: it.bucket | {"BucketLoggingStatus": {}}),
     "DeleteBucketSetting": (OWNER, lambda it: it.bucket),

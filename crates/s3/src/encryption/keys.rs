@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use cairn_cipher::{Key, KeyRing, Locked, MasterId};
 use cairn_cluster::{Coordinator, Error};
+use cairn_map::FeedRule;
 use cairn_map::{Bucket, Change, ClusterKey, Level, Map};
 use parking_lot::RwLock;
 use s3s::{S3Result, s3_error};
@@ -48,6 +49,14 @@ impl Keys {
         let node = self.coordinator.node();
         if matches!(asked, Asked::Nothing) && bucket.settings.encryption.is_empty() {
             return Ok(Sealing::of_new(node, bucket, None));
+        }
+        let is_sent = |it: &FeedRule| !it.kinds.is_empty() && it.covers(name.as_bytes());
+        if matches!(asked, Asked::Customer(_)) && bucket.settings.replication.0.iter().any(is_sent)
+        {
+            return Err(s3s::s3_error!(
+                InvalidRequest,
+                "an object under a key of yours could not be sent to the bucket's second site; use SSE-S3"
+            ));
         }
         Box::pin(self.seal(bucket, name, asked, Key::generate())).await
     }

@@ -302,6 +302,21 @@ pub static OPERATIONS: &[Operation] = {
             headers: &["x-amz-skip-destination-validation"],
             ..on(Bucket, "PUT", "PutBucketNotificationConfiguration", OWNER)
         },
+        Operation {
+            selectors: &["replication"],
+            ..on(Bucket, "GET", "GetBucketReplication", OWNER)
+        },
+        Operation {
+            input: Input::Xml,
+            selectors: &["replication"],
+            // The operator has allowed it, by naming the bucket to the target.
+            headers: &["x-amz-bucket-object-lock-token"],
+            ..on(Bucket, "PUT", "PutBucketReplication", OWNER)
+        },
+        Operation {
+            selectors: &["replication"],
+            ..on(Bucket, "DELETE", "DeleteBucketReplication", OWNER)
+        },
         Operation { selectors: &["policy"], ..on(Bucket, "GET", "GetBucketPolicy", OWNER) },
         Operation {
             input: Input::Json,
@@ -369,6 +384,7 @@ pub static OPERATIONS: &[Operation] = {
                 "max-keys",
                 "prefix",
                 "version-id-marker",
+                "x-exact-key",
             ],
             headers: &["x-cairn-read"],
             ..on(Bucket, "GET", "ListObjectVersions", READER)

@@ -45,7 +45,6 @@ static SUBRESOURCES: &[Subresource] = {
         setting("inventory", "*BucketInventoryConfiguration", List("ListInventoryConfigurationsResult")),
         setting("logging", "*BucketLogging", Default("BucketLoggingStatus", None)),
         setting("metrics", "*BucketMetricsConfiguration", List("ListMetricsConfigurationsResult")),
-        setting("replication", "*BucketReplication", Missing("ReplicationConfigurationNotFoundError")),
         setting("requestPayment", "*BucketRequestPayment", Default("RequestPaymentConfiguration", Some(("Payer", "BucketOwner")))),
         setting("website", "*BucketWebsite", Missing("NoSuchWebsiteConfiguration")),
         on(Bucket, "abac", "*BucketAbac"),

@@ -160,6 +160,8 @@ fn actions_of(operation: &'static str, has_version: bool) -> Actions {
         }
         ("GetBucketNotificationConfiguration", _) => "GetBucketNotification",
         ("PutBucketNotificationConfiguration", _) => "PutBucketNotification",
+        ("GetBucketReplication", _) => "GetReplicationConfiguration",
+        ("PutBucketReplication" | "DeleteBucketReplication", _) => "PutReplicationConfiguration",
         ("GetBucketEncryption", _) => "GetEncryptionConfiguration",
         ("PutBucketEncryption" | "DeleteBucketEncryption", _) => "PutEncryptionConfiguration",
         ("GetPublicAccessBlock", _) => "GetBucketPublicAccessBlock",

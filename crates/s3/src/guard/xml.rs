@@ -63,6 +63,11 @@ const DOCUMENTS: &[&[Container]] = &[
         "PublicAccessBlockConfiguration",
         &["BlockPublicAcls", "BlockPublicPolicy", "IgnorePublicAcls", "RestrictPublicBuckets"],
     )],
+    &[
+        ("ReplicationConfiguration", &["Role", "Rule"]),
+        ("Filter", &["And", "Prefix", "Tag"]),
+        ("And", &["Prefix", "Tag"]),
+    ],
     &[("Retention", &["Mode", "RetainUntilDate"])],
     &[("ServerSideEncryptionConfiguration", &["Rule"])],
     &[("Tagging", &["TagSet"]), ("TagSet", &["Tag"])],
@@ -70,7 +75,7 @@ const DOCUMENTS: &[&[Container]] = &[
 ];
 
 /// `s3s` reads only their leading digits, and so would take `5e3` for 5.
-const NUMBERS: [&str; 10] = [
+const NUMBERS: [&str; 11] = [
     "Days",
     "DaysAfterInitiation",
     "MaxAgeSeconds",
@@ -79,6 +84,7 @@ const NUMBERS: [&str; 10] = [
     "ObjectSizeGreaterThan",
     "ObjectSizeLessThan",
     "PartNumber",
+    "Priority",
     "Size",
     "Years",
 ];

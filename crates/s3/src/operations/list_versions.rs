@@ -28,7 +28,13 @@ impl Operations {
             page.query.after = Some(String::new());
         }
         self.confirm_if_past_the_prefix(bucket, &page.query).await?;
-        let listing = self.coordinator.list_versions(bucket, &page.query, after_id).await;
+        let listing = match parameter(parts, "x-exact-key").as_deref() {
+            None => self.coordinator.list_versions(bucket, &page.query, after_id).await,
+            Some("true") => {
+                self.coordinator.list_versions_of_one(bucket, &page.query, after_id).await
+            }
+            Some(_) => return Err(s3_error!(InvalidArgument, "x-exact-key can only be true")),
+        };
         // Only now, as the listing may be how this node has learned that the bucket has versions.
         let has_versions = self.versioning_now(bucket).has_versions();
         if has_versions {

@@ -22,6 +22,7 @@ mod policies;
 mod post;
 mod precondition;
 mod read;
+mod replication;
 mod tagging;
 pub mod unset;
 mod uploads;
@@ -45,7 +46,7 @@ pub use self::notifications::TARGET_ARN;
 #[cfg(test)]
 pub use self::notifications::Wording;
 pub use self::policies::is_kept_private;
-pub use self::tagging::decode_tags;
+pub use self::tagging::{decode_tags, tags_of};
 use crate::Config;
 use crate::encryption::Keys;
 use crate::guard::{InUse, Permit, Submission};
@@ -60,6 +61,7 @@ type Answer<T> = S3Result<S3Response<T>>;
 pub struct Operations {
     pub coordinator: Arc<Coordinator>,
     pub keys: Arc<Keys>,
+    pub second_sites: Option<Arc<dyn crate::SecondSites>>,
     pub config: Config,
     pub metrics: Arc<Metrics>,
     pub pacer: Arc<Pacer>,
@@ -135,6 +137,9 @@ forward! {
         -> GetBucketNotificationConfigurationOutput;
     put_bucket_notification_configuration(PutBucketNotificationConfigurationInput)
         -> PutBucketNotificationConfigurationOutput;
+    get_bucket_replication(GetBucketReplicationInput) -> GetBucketReplicationOutput;
+    put_bucket_replication(PutBucketReplicationInput) -> PutBucketReplicationOutput;
+    delete_bucket_replication(DeleteBucketReplicationInput) -> DeleteBucketReplicationOutput;
     get_bucket_tagging(GetBucketTaggingInput) -> GetBucketTaggingOutput;
     put_bucket_tagging(PutBucketTaggingInput) -> PutBucketTaggingOutput;
     delete_bucket_tagging(DeleteBucketTaggingInput) -> DeleteBucketTaggingOutput;

@@ -66,6 +66,15 @@ impl Operations {
         map.require_level(Level::FOURTH).map_err(|why| s3_error!(NotImplemented, "{why}"))?;
         if !rules.iter().all(|rule| map.targets().any(|it| it == rule.target)) {
             return Err(unknown_target());
+        } else if self
+            .second_sites
+            .iter()
+            .any(|all| rules.iter().any(|it| all.includes(&it.target)))
+        {
+            return Err(s3_error!(
+                InvalidArgument,
+                "that target is a second site, and takes no events"
+            ));
         }
         self.configure(permit(&request.extensions), Setting::Events(FeedRules(rules.into()))).await
     }

@@ -155,6 +155,7 @@ impl Operations {
         request: &ObjectRequest<'_>,
     ) -> S3Result<HeaderMap> {
         let mut headers = headers_of(object, range, request)?;
+        self.add_replication_status(&mut headers, object, request);
         let tags = || {
             ObjectRecord::decode_with_tags(&object.metadata)
                 .ok()?

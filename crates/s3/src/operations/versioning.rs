@@ -51,7 +51,12 @@ impl Operations {
             Some(_) => return Err(s3_error!(MalformedXML, "{advice}")),
             None => return Err(s3_error!(IllegalVersioningConfigurationException, "{advice}")),
         };
-        self.configure(permit(&request.extensions), Setting::Versioning(mode)).await
+        let permit = permit(&request.extensions);
+        if mode == Versioning::Suspended && !permit.bucket().settings.replication.0.is_empty() {
+            let advice = "replication needs versioning; delete the bucket's rules for it first";
+            return Err(s3_error!(InvalidBucketState, "{advice}"));
+        }
+        self.configure(permit, Setting::Versioning(mode)).await
     }
 
     /// Has `get` read at `address`, if the sender may see that version.

@@ -4,11 +4,11 @@ use anyhow::ensure;
 use hyper::Method;
 
 use super::{Bucket, Request};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::xml::Element;
 
 /// What a bucket keeps beside its current objects.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, PartialEq)]
 pub struct Settings {
     /// `Enabled`, `Suspended`, or empty if it never had versioning.
     pub versioning: String,
@@ -28,6 +28,24 @@ impl Settings {
             has_locks: lock.text("ObjectLockEnabled") == "Enabled",
             has_default_retention: lock.all("Rule").any(|rule| !rule.children.is_empty()),
         })
+    }
+
+    /// Those of `bucket`, unless it would drop versions or locks, add locks, or send copies back.
+    pub async fn of_a_second_site(bucket: &Bucket, needs_locks: bool) -> Result<Self> {
+        let (settings, rules) =
+            tokio::try_join!(Self::read(bucket), setting(bucket, "replication"))?;
+        let fault = if settings.versioning != "Enabled" {
+            "would not keep every version; enable its versioning"
+        } else if needs_locks && !settings.has_locks {
+            "would not keep locks; enable its Object Lock"
+        } else if settings.has_default_retention {
+            "has a default retention, which would lock copies whose originals have none; remove it"
+        } else if rules.all("Rule").next().is_some() {
+            "has replication rules of its own, which could make a loop; remove them"
+        } else {
+            return Ok(settings);
+        };
+        Err(Error::Fatal(format!("the bucket {} there {fault}", bucket.name)))
     }
 
     pub fn has_versions(&self) -> bool {

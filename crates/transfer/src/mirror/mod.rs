@@ -1,0 +1,237 @@
+//! Keeping a bucket at a second site like one of this cluster, a key at a time.
+//!
+//! `plan` judges two listings, `converge` acts on that until nothing is left to do, and this file makes
+//! the requests. `compare` only judges. See `journal/a-second-site.md`.
+
+mod compare;
+mod converge;
+#[cfg(test)]
+mod model;
+mod plan;
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use hyper::{HeaderMap, Method};
+use indicatif::ProgressBar;
+use quick_cache::sync::Cache;
+use tokio::sync::Semaphore;
+
+pub use self::converge::{Ending, Errand, Version};
+use self::converge::{Sites, converge};
+use self::plan::Found;
+use crate::bucket::{Bucket, Request, Settings, Store};
+use crate::copy::{Options, Transfer, Write};
+use crate::description::{self, ORIGIN, text};
+use crate::error::{Error, Result, Side};
+use crate::listing::{Listed, Listing, NULL};
+use crate::lock::{self, Lock};
+use crate::original::{Contents, Original};
+
+/// How long a request may make no progress.
+const STALL: Duration = Duration::from_secs(10);
+const HEADS_AT_ONCE: usize = 8;
+/// Each saves a head when its key is next written.
+const KNOWN_COPIES: usize = 16 * 1024;
+
+/// A bucket of the first site.
+pub trait Source: Contents {
+    /// All that `key` has, oldest first.
+    fn versions(&self, key: &str) -> impl Future<Output = Result<Vec<Version>>> + Send;
+
+    /// Gives [`Error::Changed`] if it is gone, and [`Error::Unreadable`] if only its client has its key.
+    fn open<'a>(
+        &self,
+        key: &'a str,
+        version: &'a Version,
+        with_body: bool,
+    ) -> impl Future<Output = Result<Original<'a>>> + Send;
+}
+
+/// One bucket, and its way to one second site.
+pub struct Mirror<S> {
+    transfer: Transfer<S>,
+    /// By key and id there: what each is, and whether it has been amended.
+    known: Cache<(String, String), (Found, bool)>,
+}
+
+struct Key<'a, S> {
+    mirror: &'a Mirror<S>,
+    key: &'a str,
+}
+
+impl<S: Source> Mirror<S> {
+    /// Fails unless the bucket `name` of `store` can hold all versions, and their locks if they `have_locks`.
+    pub async fn connect(source: S, store: Store, name: &str, have_locks: bool) -> Result<Self> {
+        let mut destination = Bucket::new(Side::Destination, store, name, STALL);
+        destination.settings = Settings::of_a_second_site(&destination, have_locks).await?;
+        let transfer = Transfer {
+            source,
+            destination,
+            ledger: None,
+            is_quick: false,
+            without: Vec::new(),
+            options: Options::WITHOUT_A_COMMAND,
+            parts: Semaphore::new(Options::WITHOUT_A_COMMAND.parts_at_once()),
+            progress: ProgressBar::hidden(),
+        };
+        Ok(Self { transfer, known: Cache::new(KNOWN_COPIES) })
+    }
+
+    /// Whether the second site's bucket is still as it was. If not, connect again.
+    pub async fn is_unchanged(&self, have_locks: bool) -> Result<bool> {
+        let destination = &self.transfer.destination;
+        Ok(Settings::of_a_second_site(destination, have_locks).await? == destination.settings)
+    }
+
+    /// Brings the second site's `key` level with the first's.
+    pub async fn send(&self, key: &str, errand: &Errand) -> Result<Ending> {
+        converge(&Key { mirror: self, key }, errand).await
+    }
+
+    /// Whether the second site has `version` in its place, with its tags and lock. It writes nothing.
+    pub async fn has(&self, key: &str, id: &str, skips_markers: bool) -> Result<bool> {
+        let sites = Key { mirror: self, key };
+        let (copies, mut versions) = (sites.copies().await?, sites.originals().await?);
+        versions.retain(|it| !(it.is_marker && skips_markers));
+        let (ids, found): (Vec<_>, Vec<_>) = copies.into_iter().unzip();
+        let plan = plan::plan(&Vec::from_iter(versions.iter().map(Version::wanted)), &found);
+        let Some((version, &at)) = versions.iter().zip(&plan.places).find(|it| it.0.id == id)
+        else {
+            return Ok(false);
+        };
+        let (original, copy) = sites.describe_both(version, &ids[at]).await?;
+        Ok(original.tags == copy.tags && original.lock == copy.lock)
+    }
+}
+
+impl<S: Source> Key<'_, S> {
+    async fn describe_both(
+        &self,
+        version: &Version,
+        id: &str,
+    ) -> Result<(description::Description, description::Description)> {
+        let transfer @ Transfer { source, destination, .. } = &self.mirror.transfer;
+        let copy = transfer.describe(destination, Method::HEAD, self.key, Some(id));
+        let (original, (copy, _)) =
+            tokio::try_join!(source.open(self.key, version, false), copy).map_err(if_gone)?;
+        Ok((original.description, copy))
+    }
+
+    async fn identify(&self, listed: Listed) -> Result<(String, Found)> {
+        let (Mirror { transfer, known }, at) = (self.mirror, (self.key.into(), listed.id.clone()));
+        if let Some((found, _)) = known.get(&at) {
+            return Ok((listed.id, found));
+        }
+        let found = match origin_of(&transfer.destination, self.key, &listed).await? {
+            _ if listed.is_marker => return Ok((listed.id, Found::Marker)),
+            Some(origin) => Found::Copy(rank_in(&origin).into()),
+            None => Found::Foreign,
+        };
+        // A null version can be replaced.
+        if listed.id != NULL {
+            known.insert(at, (found.clone(), false));
+        }
+        Ok((listed.id, found))
+    }
+
+    fn remember(&self, id: &str, version: &Version, is_amended: bool) {
+        let found = Found::Copy(version.rank.clone());
+        self.mirror.known.insert((self.key.into(), id.into()), (found, is_amended));
+    }
+}
+
+impl<S: Source> Sites for Key<'_, S> {
+    async fn copies(&self) -> Result<Vec<(String, Found)>> {
+        let listed = Listing::of_one(&self.mirror.transfer.destination, self.key).await?;
+        stream::iter(listed).map(|it| self.identify(it)).buffered(HEADS_AT_ONCE).try_collect().await
+    }
+
+    async fn originals(&self) -> Result<Vec<Version>> {
+        self.mirror.transfer.source.versions(self.key).await
+    }
+
+    async fn append(&self, version: &Version) -> Result<String> {
+        let transfer = &self.mirror.transfer;
+        let open = async |with_body| {
+            let mut original = transfer.source.open(self.key, version, with_body).await?;
+            original.description.keep_date(&version.date)?;
+            original.description.name_origin(&origin(version))?;
+            // It may turn out to be one of two, and then must be free to go.
+            original.description.lock = Lock::default();
+            Ok(original)
+        };
+        let (original, write) =
+            (open(true).await?, Write { condition: HeaderMap::new(), row: None });
+        let has_checksummed_parts = original.has_checksummed_parts();
+        let stored = match transfer.send(original, &write).await {
+            // Some stores want each part's checksum ahead of its bytes. The ETag proves those as well.
+            Err(Error::Status { side: Side::Destination, status: 400, .. })
+                if has_checksummed_parts =>
+            {
+                transfer.send(open(false).await?.without_checksum(), &write).await
+            }
+            stored => stored,
+        }?;
+        if stored.id == NULL {
+            return Err(Error::Fatal("its bucket no longer keeps versions".into()));
+        }
+        self.remember(&stored.id, version, false);
+        Ok(stored.id)
+    }
+
+    async fn append_marker(&self) -> Result<()> {
+        self.mirror.transfer.destination.add_marker(self.key).await.map(drop)
+    }
+
+    async fn amend(&self, version: &Version, id: &str) -> Result<bool> {
+        let (original, copy) = self.describe_both(version, id).await?;
+        let destination = &self.mirror.transfer.destination;
+        let has_changed =
+            original.amend(&copy, destination, self.key, id).await.map_err(if_gone)?;
+        self.remember(id, version, true);
+        Ok(has_changed)
+    }
+
+    fn was_amended(&self, id: &str) -> bool {
+        self.mirror.known.get(&(self.key.into(), id.into())).is_some_and(|it| it.1)
+    }
+
+    async fn remove(&self, id: &str, found: &Found) -> Result<bool> {
+        let destination = &self.mirror.transfer.destination;
+        let may_be_locked = destination.settings.has_locks && *found != Found::Marker;
+        let delete = Request::new(Method::DELETE, self.key).version(Some(id));
+        match destination.send(if may_be_locked { lock::lift(delete)? } else { delete }).await {
+            Err(error) if may_be_locked && matches!(error.status(), Some(400 | 403)) => Ok(false),
+            removed => removed.map(|_| true).map_err(if_gone),
+        }
+    }
+}
+
+/// Another sender may have removed a copy since it was listed.
+fn if_gone(error: Error) -> Error {
+    if error.status() == Some(404) && !error.is_fatal() { Error::Changed } else { error }
+}
+
+/// What a copy says of its original: its id, or for the null version where that stood.
+fn origin(version: &Version) -> String {
+    if version.id == NULL { format!("{NULL}-{}", version.rank) } else { version.rank.clone() }
+}
+
+fn rank_in(origin: &str) -> &str {
+    origin.rsplit('-').next().unwrap_or(origin)
+}
+
+async fn origin_of(bucket: &Bucket, key: &str, listed: &Listed) -> Result<Option<String>> {
+    if listed.is_marker {
+        return Ok(None);
+    }
+    match bucket.send(Request::new(Method::HEAD, key).version(Some(&listed.id))).await {
+        // It is under somebody's own key.
+        Err(error) if error.status() == Some(400) => Ok(None),
+        head => {
+            let head = head.map_err(if_gone)?;
+            Ok(Some(text(head.headers(), ORIGIN)).filter(|it| !it.is_empty()).map(Into::into))
+        }
+    }
+}
