@@ -36,7 +36,8 @@ fn from_s3(error: S3Error) -> Error {
 }
 
 fn version(info: &ObjectInfo) -> Version {
-    let date = UNIX_EPOCH + Duration::from_millis(info.attributes.modified_ms.min(LAST_DATE_MS));
+    let date =
+        UNIX_EPOCH + Duration::from_secs(info.attributes.modified_ms.min(LAST_DATE_MS) / 1000);
     let is_as_it_came = Position { nonce: 0, ..info.position() } == Position::of(info.version);
     Version {
         id: info.version_id.to_string(),

@@ -15,9 +15,9 @@ use quick_cache::sync::Cache;
 use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_128;
 
+use crate::Replicator;
 use crate::existing::listing_of;
 use crate::links::routes;
-use crate::{Replicator, rules};
 
 /// Each proof takes a listing of all disks, so a large cluster's nodes make them less often.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(400);
@@ -122,11 +122,11 @@ impl Replicator {
             && let Some(bucket) = map.bucket(bucket.id).cloned()
             && let Ok(turn) = knowledge.questions.clone().try_acquire_owned()
         {
-            let (this, rule, address) = (self.clone(), rule.clone(), address.to_owned());
+            let (this, target, address) = (self.clone(), target.clone(), address.to_owned());
             let (name, id) = (name.to_owned(), info.version_id.to_string());
             tokio::spawn(async move {
-                if let Ok(mirror) = this.mirror(&bucket, &rule.target, &address).await
-                    && let Ok(true) = mirror.has(&name, &id, rules::skips_markers(&rule)).await
+                if let Ok(mirror) = this.mirror(&bucket, &target, &address).await
+                    && let Ok(true) = mirror.has(&name, &id).await
                 {
                     this.0.knowledge.arrivals.insert(digest, ());
                 }

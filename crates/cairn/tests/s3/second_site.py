@@ -106,7 +106,7 @@ class SiteTest(TransferTest):
         return [self.new.get_object(**self.to(key), VersionId=it["VersionId"])["Body"].read() if "ETag" in it else None for it in entries[::-1]]
 
     def eventually(self, check):
-        deadline = time.monotonic() + 180
+        deadline = time.monotonic() + int(os.environ.get("WAIT", 180))
         while True:
             try:
                 return check()
@@ -477,11 +477,10 @@ class LosingTheSite(TransferTest):
         variables |= {"AWS_ACCESS_KEY_ID": store["access_key"], "AWS_SECRET_ACCESS_KEY": store["secret_key"], "AWS_REGION": store["region"]}
         for line in re.split(r"\n(?=\s*(?:cairn|aws|export) )", script):
             if "export" in line:
-                self.exported = dict(zip(re.findall(r"(\w+)=", line), re.findall(r"CK\w+|(?<=ecret)\W+\S{30,}", self.created)[:2]))
-                self.exported = {name: value.strip(": \n=") for name, value in self.exported.items()}
+                self.exported = dict(zip(re.findall(r"(\w+)=", line), re.findall(r"  \w+ key  (\S+)", self.created), strict=True))
                 continue
             command = ["bash", "-euc", f"cd {self.folder}; {line}"]
-            if "compare" in line or "wait" in line:
+            if "compare" in line:
                 self.wait_for(line, lambda command=command: subprocess.run(command, env=variables | self.exported, capture_output=True, check=False).returncode == 0)
                 continue
             said = self.call(*command, **variables | self.exported)

@@ -3,8 +3,7 @@
 use crate::harness::cairn;
 use crate::{cluster, run_with};
 
-const SMALL: [&str; 6] =
-    ["--disks", "1", "--disk-size", "1GiB", "--set", "cluster.seal_every=4s"];
+const SMALL: [&str; 6] = ["--disks", "1", "--disk-size", "1GiB", "--set", "cluster.seal_every=4s"];
 
 /// The second site is the one that the tests' other modules know.
 fn run_at_two_sites(tests: &str, first_options: &[&str], needs_a_new_cluster: bool) {

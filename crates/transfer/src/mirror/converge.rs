@@ -73,6 +73,8 @@ pub trait Sites {
 struct Progress {
     /// The first site's top rank when it began. Later versions have senders of their own.
     goal: Option<String>,
+    /// Whether the first site had a marker on top, when it was last seen to have anything.
+    was_deleted: bool,
     /// By id there: as of which amendment each copy is known to be right.
     checked: BTreeMap<String, Option<String>>,
     unreadable: BTreeSet<String>,
@@ -106,6 +108,10 @@ impl Progress {
         let (ids, found): (Vec<_>, Vec<_>) = copies.into_iter().unzip();
         let plan = plan(&Vec::from_iter(versions.iter().map(Version::wanted)), &found);
         let (placed, lacking) = versions.split_at(plan.places.len());
+        self.was_deleted = versions.last().map_or(self.was_deleted, |it| it.is_marker);
+        // Its own write may have uncovered the key just as that expired.
+        let is_uncovered =
+            versions.is_empty() && self.was_deleted && matches!(found.last(), Some(Found::Copy(_)));
         let top = versions.last().map(|it| it.rank.clone());
         let goal = self.goal.get_or_insert(top.unwrap_or_default());
 
@@ -115,7 +121,7 @@ impl Progress {
                 return Ok(Some(Ending::PutOff));
             }
             return self.append(sites, lacking).await.map(|()| None);
-        } else if plan.lacks_a_cover {
+        } else if plan.lacks_a_cover || is_uncovered {
             return sites.append_marker().await.map(|()| None);
         }
 
@@ -133,7 +139,8 @@ impl Progress {
         for at in plan.surplus {
             if !self.stuck.contains(&ids[at]) {
                 match sites.remove(&ids[at], &found[at]).await? {
-                    true => has_written = true,
+                    // A marker may have come to stand for a later one, whose sender is done.
+                    true => (has_written, self.goal) = (true, None),
                     false => drop(self.stuck.insert(ids[at].clone())),
                 }
             }
@@ -164,7 +171,7 @@ impl Progress {
 }
 
 impl Version {
-    pub(super) fn wanted(&self) -> Wanted<'_> {
+    fn wanted(&self) -> Wanted<'_> {
         Wanted { rank: &self.rank, is_marker: self.is_marker }
     }
 }

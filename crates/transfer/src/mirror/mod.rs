@@ -89,18 +89,14 @@ impl<S: Source> Mirror<S> {
         converge(&Key { mirror: self, key }, errand).await
     }
 
-    /// Whether the second site has `version` in its place, with its tags and lock. It writes nothing.
-    pub async fn has(&self, key: &str, id: &str, skips_markers: bool) -> Result<bool> {
+    /// Whether the second site has the object with this `id`, with its tags and lock. It writes nothing.
+    pub async fn has(&self, key: &str, id: &str) -> Result<bool> {
         let sites = Key { mirror: self, key };
-        let (copies, mut versions) = (sites.copies().await?, sites.originals().await?);
-        versions.retain(|it| !(it.is_marker && skips_markers));
-        let (ids, found): (Vec<_>, Vec<_>) = copies.into_iter().unzip();
-        let plan = plan::plan(&Vec::from_iter(versions.iter().map(Version::wanted)), &found);
-        let Some((version, &at)) = versions.iter().zip(&plan.places).find(|it| it.0.id == id)
-        else {
-            return Ok(false);
-        };
-        let (original, copy) = sites.describe_both(version, &ids[at]).await?;
+        let versions = sites.originals().await?;
+        let Some(version) = versions.iter().find(|it| it.id == id) else { return Ok(false) };
+        let (copies, wanted) = (sites.copies().await?, Found::Copy(version.rank.clone()));
+        let Some((id, _)) = copies.iter().rfind(|it| it.1 == wanted) else { return Ok(false) };
+        let (original, copy) = sites.describe_both(version, id).await?;
         Ok(original.tags == copy.tags && original.lock == copy.lock)
     }
 }

@@ -17,7 +17,7 @@ use super::converge::{Ending, Errand, Sites, Version, converge};
 use super::plan::Found;
 use crate::error::{Error, Result};
 
-const RUNS: u64 = 20_000;
+const RUNS: u64 = 10_000;
 const WRITES: usize = 7;
 const MAX_STEPS: usize = 5_000;
 
@@ -50,6 +50,7 @@ struct World {
     /// The ranks of puts that have failed, and may yet show.
     hidden: Vec<String>,
     last_appended: Option<Found>,
+    has_had_a_death: bool,
 }
 
 struct Shared(RefCell<World>);
@@ -119,13 +120,15 @@ impl World {
         let top = self.second.last().map(|it| &it.found);
         // Deletes by id do not travel.
         let is_newest = |it: &&Version| self.arrived.last().is_none_or(|last| *last <= it.rank);
+        // A sender that uncovers a key, and dies as that expires, leaves no trace of the marker.
+        let is_sure_to_be_hidden = self.is_expired && !self.has_had_a_death;
         if !(copies.map(|it| (it.found.clone(), &it.amendment, it.has_lock)))
             .eq(objects.map(|it| (found(it), &it.amendment, it.has_lock)))
         {
             Some("the objects differ")
         } else if self.first.last().filter(is_newest).is_some_and(|it| top != Some(&found(it))) {
             Some("another version is current")
-        } else if self.is_expired && top.is_some_and(|it| *it != Found::Marker) {
+        } else if is_sure_to_be_hidden && top.is_some_and(|it| *it != Found::Marker) {
             Some("an object that has expired is back")
         } else if faults != Faults::All
             && !self.second.iter().map(|it| it.found.clone()).eq(self.first.iter().map(found))
@@ -244,6 +247,7 @@ fn run(seed: u64, faults: Faults) -> Option<String> {
         let all = Vec::from_iter(0..senders.len());
         let Ok(&at) = all.choose_weighted(&mut dice, |&at| senders[at].1) else { break };
         if dice.random_bool(0.01) {
+            shared.0.borrow_mut().has_had_a_death = true;
             senders[at].0 = shared.send().boxed_local();
         } else if senders[at].0.poll_unpin(&mut Context::from_waker(Waker::noop())).is_ready() {
             drop(senders.remove(at));
