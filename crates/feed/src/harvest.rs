@@ -134,11 +134,7 @@ impl Feed {
     }
 
     pub(crate) async fn keep_harvesting(self: &Arc<Self>, tap: &Tap, store: &Handle) {
-        let delays = Delays {
-            fresh: self.upkeep.retry_after * 2,
-            stuck: self.upkeep.peer_timeout,
-            spare: self.upkeep.silent_after * 3,
-        };
+        let delays = Delays { fresh: self.upkeep.retry_after * 2, stuck: self.upkeep.peer_timeout };
         let mut running = FuturesUnordered::new();
         loop {
             let (batches, has_notes) = tap.take(&delays);

@@ -106,7 +106,8 @@ impl Feed {
 
     /// For one opening of a disk.
     pub fn tap(&self, disk: DiskId) -> Arc<Tap> {
-        let tap = Arc::new(Tap::new(disk, self.node().env.runtime.clone()));
+        let memory = self.upkeep.silent_after * 3;
+        let tap = Arc::new(Tap::new(disk, self.node().env.runtime.clone(), memory));
         let mut taps = self.taps.lock();
         taps.retain(|it| it.strong_count() > 0);
         taps.push(Arc::downgrade(&tap));

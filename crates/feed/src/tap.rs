@@ -24,11 +24,16 @@ use crate::backlog::Backlog;
 const MAX_NOTES: usize = 32 * 1024;
 /// So many of one partition's are taken at a time.
 const BATCH_NOTES: usize = 1024;
+/// A stand-in searches its index if it began to take notes within so many times its [`Tap::memory`]. All
+/// of them would cost every disk a search whenever one node is away.
+const NEW_FOR: u32 = 10;
 
 /// Sees each write of one disk.
 pub struct Tap {
     pub(crate) disk: DiskId,
     runtime: Arc<dyn Runtime>,
+    /// How long a [spare](Role::Spare) keeps its notes.
+    pub(crate) memory: Duration,
     /// Whether any bucket has rules. If not, a write costs one look at this.
     is_on: AtomicBool,
     state: Mutex<State>,
@@ -76,6 +81,8 @@ struct Queue {
     reading: Option<u64>,
     /// The latest birth that it has noted.
     youngest: Option<Epoch>,
+    /// When it began to take notes, until it has stood in.
+    begun_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -112,7 +119,6 @@ pub(crate) struct Delays {
     /// So that a put has reached its other members, and a read need not repair them.
     pub fresh: Duration,
     pub stuck: Duration,
-    pub spare: Duration,
 }
 
 /// The member that does a partition's work: its owner or, if that is away, the next that is not.
@@ -206,9 +212,9 @@ impl State {
 }
 
 impl Tap {
-    pub(crate) fn new(disk: DiskId, runtime: Arc<dyn Runtime>) -> Self {
+    pub(crate) fn new(disk: DiskId, runtime: Arc<dyn Runtime>, memory: Duration) -> Self {
         let (is_on, state, watching, noted, gap_opened, backlogs, spooled) = Default::default();
-        Self { disk, runtime, is_on, state, watching, noted, gap_opened, backlogs, spooled }
+        Self { disk, runtime, memory, is_on, state, watching, noted, gap_opened, backlogs, spooled }
     }
 
     /// Says that it is shown every write from now on.
@@ -268,13 +274,17 @@ impl Tap {
         }
         self.is_on.store(is_on, SeqCst);
         state.map = is_on.then(|| map.clone());
-        let disk = map.disk(self.disk).filter(|_| is_on);
+        let (disk, now) = (map.disk(self.disk).filter(|_| is_on), self.runtime.now());
         for (id, partition) in disk.into_iter().flat_map(|it| map.partitions_of(it)) {
-            let mut queue = queues.remove(&id).unwrap_or_default();
+            let new = || Queue { begun_at: Some(now), ..Queue::default() };
+            let mut queue = queues.remove(&id).unwrap_or_else(new);
             let floor_before = old.as_ref().and_then(|it| it.partition(id)).map(|it| it.floor);
             let was_watched = queue.role == Role::Owner && floor_before <= Some(partition.floor);
             queue.role = role(map, id, &partition, self.disk);
-            if queue.role == Role::Owner && !was_watched {
+            // What the owner has taken with it may be from before this disk's first note.
+            let is_new_stand_in = queue.role == Role::StandIn
+                && queue.begun_at.take().is_some_and(|it| now - it < self.memory * NEW_FOR);
+            if (queue.role == Role::Owner && !was_watched) || is_new_stand_in {
                 state.gaps.partitions.insert(id);
             }
             state.queues.extend(partition.seat_of(self.disk).map(|_| (id, queue)));
@@ -307,12 +317,12 @@ impl Tap {
     pub(crate) fn note_found(&self, key: &Key, version: Version) -> bool {
         let mut state = self.state.lock();
         let id = state.map.as_ref().and_then(|it| is_due(it, key, version, false));
-        let is_owned = |id: &_| state.queues.get(id).is_some_and(|it| it.role == Role::Owner);
-        let Some(id) = id.filter(is_owned) else { return true };
+        let is_ours = |id: &_| state.queues.get(id).is_some_and(|it| it.role != Role::Spare);
+        let Some(id) = id.filter(is_ours) else { return true };
         let (key, now) = (Key::copy_from_slice(key), self.runtime.now());
         self.noted.notify_one();
         let note = Note { key, version, is_amendment: false, since: now, tried_at: now };
-        state.add(id, note, MAX_NOTES / 2)
+        state.counts[0] < MAX_NOTES / 2 && state.add(id, note, MAX_NOTES)
     }
 
     /// The batches that are to be read now, and whether it has any notes at all.
@@ -323,7 +333,7 @@ impl Tap {
         *counts = Default::default();
         for (&id, queue) in queues {
             if queue.role == Role::Spare {
-                let expired = queue.fresh.partition_point(|it| now - it.since > delays.spare);
+                let expired = queue.fresh.partition_point(|it| now - it.since > self.memory);
                 queue.fresh.drain(..expired);
                 queue.stuck.clear();
             } else if queue.reading.is_none() {

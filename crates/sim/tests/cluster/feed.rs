@@ -243,6 +243,25 @@ fn a_stand_in_tells_of_what_the_owner_took_with_it() {
 }
 
 #[test]
+fn a_stand_in_that_has_only_just_started_finds_it_in_its_index() {
+    holds_with(fed, async |stage| {
+        feed(&stage, &[events_rule("")]).await?;
+        let blocked = block(&stage);
+        stage.put().await?;
+        for node in others(&stage) {
+            stage.restart(node);
+            stage.until_whole().await?;
+        }
+        stage.machine(owner(&stage)).crash(Crash::Power);
+        drop(blocked);
+        stage.sink.set_health(SinkHealth::Well);
+        sleep(ms(8000)).await;
+        assert_eq!(told(&stage, "events").len(), 1);
+        Ok(())
+    });
+}
+
+#[test]
 fn a_restart_repeats_nothing_once_the_floor_has_followed() {
     holds_with(fed, async |stage| {
         feed(&stage, &[events_rule("")]).await?;
