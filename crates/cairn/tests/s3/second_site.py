@@ -59,6 +59,7 @@ def pid_of(path):
 class SiteTest(TransferTest):
     """The target has the name of the bucket there."""
 
+    maxDiff = 2000
     new = client_of(SECOND)
 
     def setUp(self):
@@ -174,7 +175,7 @@ class Sending(SiteTest):
         self.replicate()
         versions = [self.at("key") | {"VersionId": self.put("key", **it)["VersionId"]} for it in (locked("GOVERNANCE"), locked("COMPLIANCE"), {})]
         self.until_equal()
-        self.s3.put_object_retention(**versions[0], Retention=retention("COMPLIANCE", 2))
+        self.s3.put_object_retention(**versions[0], Retention=retention("COMPLIANCE", 2), BypassGovernanceRetention=True)
         self.s3.put_object_tagging(**versions[1], Tagging={"TagSet": [{"Key": "a", "Value": "b"}]})
         self.s3.put_object_legal_hold(**versions[2], LegalHold={"Status": "ON"})
         self.until_equal()

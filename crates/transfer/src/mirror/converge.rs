@@ -2,6 +2,9 @@
 //!
 //! Nothing is recorded, so any step may be repeated or be made by two senders at once. Whoever has written
 //! looks again, and so the last of them puts right what they have done together. `model` tries that.
+//!
+//! Two that keep appending would keep spoiling each other's order. So one that finds itself overtaken waits
+//! until the key is quiet. That is only for speed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,7 +62,11 @@ pub trait Sites {
     async fn originals(&self) -> Result<Vec<Version>>;
     /// Adds a copy without a lock, and gives its id.
     async fn append(&self, version: &Version) -> Result<String>;
-    async fn append_marker(&self) -> Result<()>;
+    async fn append_marker(&self) -> Result<String>;
+    /// Whether the second site is known to have something above the version with this id.
+    async fn is_covered(&self, id: &str) -> Result<bool>;
+    /// Waits for a random while, which grows with the number of `collisions`.
+    async fn give_way(&self, collisions: u32);
     /// Gives a copy the tags and the lock of `version`. Says whether it lacked them.
     async fn amend(&self, version: &Version, id: &str) -> Result<bool>;
     /// Whether that has ever been done.
@@ -78,6 +85,10 @@ struct Progress {
     /// By id there: as of which amendment each copy is known to be right.
     checked: BTreeMap<String, Option<String>>,
     unreadable: BTreeSet<String>,
+    has_appended: bool,
+    collisions: u32,
+    /// The ids that it last found there, if it has given way since.
+    before_pause: Option<Vec<String>>,
     /// Surplus copies that a lock keeps.
     stuck: BTreeSet<String>,
 }
@@ -95,7 +106,7 @@ pub async fn converge(sites: &impl Sites, errand: &Errand) -> Result<Ending> {
 }
 
 impl Progress {
-    /// `None` if it has written anything.
+    /// `None` if another must follow.
     async fn pass(&mut self, sites: &impl Sites, errand: &Errand) -> Result<Option<Ending>> {
         // In this order, so that a copy whose original is not listed is of one that has been deleted.
         let mut copies = sites.copies().await?;
@@ -120,9 +131,19 @@ impl Progress {
             if errand.max_bytes.is_some_and(|most| bytes > most) {
                 return Ok(Some(Ending::PutOff));
             }
+            let is_contested = match self.before_pause.take() {
+                Some(before) => before != ids,
+                None => std::mem::take(&mut self.has_appended) && !plan.is_only_behind,
+            };
+            if is_contested {
+                (self.collisions, self.before_pause) = (self.collisions + 1, Some(ids));
+                sites.give_way(self.collisions).await;
+                return Ok(None);
+            }
+            self.has_appended = true;
             return self.append(sites, lacking).await.map(|()| None);
         } else if plan.lacks_a_cover || is_uncovered {
-            return sites.append_marker().await.map(|()| None);
+            return sites.append_marker().await.map(|_| None);
         }
 
         let mut has_written = false;
@@ -149,21 +170,27 @@ impl Progress {
     }
 
     async fn append(&mut self, sites: &impl Sites, versions: &[Version]) -> Result<()> {
+        let mut last: Option<String> = None;
         for version in versions {
-            if version.is_marker {
-                sites.append_marker().await?;
-                continue;
+            if let Some(id) = &last
+                && sites.is_covered(id).await?
+            {
+                // No listing equals this, so the next pass gives way.
+                self.before_pause = Some(Vec::new());
+                break;
             }
-            match sites.append(version).await {
-                // What follows it may be in place already.
-                Err(Error::Unreadable) => {
-                    self.unreadable.insert(version.id.clone());
-                    break;
-                }
-                Ok(id) if !version.has_lock => {
-                    self.checked.insert(id, version.amendment.clone());
-                }
-                appended => drop(appended?),
+            let appended = match version.is_marker {
+                true => sites.append_marker().await,
+                false => sites.append(version).await,
+            };
+            // What follows it may be in place already.
+            if let Err(Error::Unreadable) = appended {
+                self.unreadable.insert(version.id.clone());
+                break;
+            }
+            let id = last.insert(appended?);
+            if !version.has_lock {
+                self.checked.insert(id.clone(), version.amendment.clone());
             }
         }
         Ok(())

@@ -30,6 +30,7 @@ use crate::original::{Contents, Original};
 
 /// How long a request may make no progress.
 const STALL: Duration = Duration::from_secs(10);
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const HEADS_AT_ONCE: usize = 8;
 /// Each saves a head when its key is next written.
 const KNOWN_COPIES: usize = 16 * 1024;
@@ -176,8 +177,19 @@ impl<S: Source> Sites for Key<'_, S> {
         Ok(stored.id)
     }
 
-    async fn append_marker(&self) -> Result<()> {
-        self.mirror.transfer.destination.add_marker(self.key).await.map(drop)
+    async fn append_marker(&self) -> Result<String> {
+        self.mirror.transfer.destination.add_marker(self.key).await
+    }
+
+    async fn is_covered(&self, id: &str) -> Result<bool> {
+        let head = Request::new(Method::HEAD, self.key);
+        let current = self.mirror.transfer.destination.exchange(head).await?;
+        Ok(![id, ""].contains(&text(current.headers(), "x-amz-version-id")))
+    }
+
+    async fn give_way(&self, collisions: u32) {
+        let pause = FIRST_PAUSE * collisions.min(8);
+        tokio::time::sleep(pause.mul_f64(rand::random_range(1.0..3.0))).await;
     }
 
     async fn amend(&self, version: &Version, id: &str) -> Result<bool> {

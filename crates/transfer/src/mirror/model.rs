@@ -19,7 +19,7 @@ use crate::error::{Error, Result};
 
 const RUNS: u64 = 10_000;
 const WRITES: usize = 7;
-const MAX_STEPS: usize = 5_000;
+const MAX_STEPS: usize = 50_000;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Faults {
@@ -192,9 +192,19 @@ impl Sites for Shared {
         Ok(self.ask(|it| it.add_copy(Found::Copy(rank), amendment)).await)
     }
 
-    async fn append_marker(&self) -> Result<()> {
-        self.ask(|it| it.add_copy(Found::Marker, None)).await;
-        Ok(())
+    async fn append_marker(&self) -> Result<String> {
+        Ok(self.ask(|it| it.add_copy(Found::Marker, None)).await)
+    }
+
+    async fn is_covered(&self, id: &str) -> Result<bool> {
+        Ok(self.ask(|it| it.second.last().is_some_and(|it| it.id != id)).await)
+    }
+
+    async fn give_way(&self, collisions: u32) {
+        let steps = collisions.min(8) * (8 + self.0.borrow().count % 16);
+        for _ in 0..steps {
+            pause().await;
+        }
     }
 
     async fn amend(&self, version: &Version, id: &str) -> Result<bool> {
@@ -277,6 +287,34 @@ fn any_number_of_senders_leave_the_same_history_at_both_sites() {
 fn deletes_by_id_and_expiry_remove_no_copy_and_uncover_none() {
     let failures = failures(Faults::All, RUNS);
     assert!(failures.is_empty(), "{} runs fail: {}", failures.len(), failures[0]);
+}
+
+#[test]
+fn senders_that_race_through_a_long_history_write_little_of_it_twice() {
+    const VERSIONS: u32 = 60;
+    let writes = (0..100).map(|seed| {
+        let (shared, mut dice) = (Shared(RefCell::default()), StdRng::seed_from_u64(seed));
+        for number in 0..VERSIONS {
+            shared.0.borrow_mut().add_version(format!("{number:04}"), number % 7 == 3, false);
+        }
+        let mut senders = Vec::new();
+        for step in 0..MAX_STEPS {
+            senders.extend([0, 40, 200].contains(&step).then(|| shared.send().boxed_local()));
+            let Some(at) = (!senders.is_empty()).then(|| dice.random_range(0..senders.len()))
+            else {
+                break;
+            };
+            if senders[at].poll_unpin(&mut Context::from_waker(Waker::noop())).is_ready() {
+                drop(senders.remove(at));
+            }
+        }
+        let world = shared.0.borrow();
+        assert!(senders.is_empty() && world.fault(Faults::WithoutDeletesById).is_none(), "{seed}");
+        world.count
+    });
+    let most = writes.max().unwrap_or_default();
+    assert!(most <= VERSIONS * 2, "{VERSIONS} versions have taken {most} writes");
+    println!("at most {most} writes");
 }
 
 /// This is what no sender can promise, and why the sites are compared now and then.
