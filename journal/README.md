@@ -79,7 +79,8 @@ that passed all its tests could still lose data.
 | [Expiring objects](expiring-objects.md) | An index proposes, and a claim checks that nothing has changed. One claim deletes many versions, and a batch of claims shares its flushes. Removing a rule takes a fence. |
 | [Batches of deletes](batches-of-deletes.md) | Up to 127 versions of one key share the claim that expiry uses |
 | [Encryption at rest](encryption.md) | Frames of AES-GCM above the register. The cluster's keys are in every disk's catalog, and only keys that must be erasable are objects. |
-| [The change feed](the-change-feed.md) | The floor is its cursor. Records are sent first, and spooled as objects only if that fails. Also what a second site still needs. |
+| [The change feed](the-change-feed.md) | The floor is its cursor. Records are sent first, and spooled as objects only if that fails. |
+| [A second site](a-second-site.md) | Nothing is recorded: each sender compares two listings, and looks again after it has written. What S3 cannot promise. |
 | [Conditions in S3](conditions-in-s3.md) | A copy onto itself is a conditional write, and starts again if it loses. |
 | [Who may do what](who-may-do-what.md) | The guard gives each operation a permit that holds its buckets. Its limit on connections for each address **later** proved too little, and [eviction was added](who-gives-way.md). |
 | [Who gives way](who-gives-way.md) | When a port runs short, it closes the connections that have waited longest and whose owners hold most. **Later** requests were made to wait for that memory, and read buffers were charged. |

@@ -49,16 +49,9 @@ The stricter half of the oracle applied to over two fifths of the runs of `clust
 One client put 1,000 objects in a row into three nodes of `cairn dev`, in an unoptimized build on a busy machine. Their events reached a webhook on loopback 177 ms after the put's answer at the median, 218 ms at p99 and 234 ms at most, and none came twice.
 That is one run. Most of it is waiting on purpose: 100 ms so that the put has reached all members, and up to 50 ms each for the next look at the notes and for a batch to fill.
 
-## What a second site still needs
+## A second site
 
-Anti-entropy need not change.
-
-- **Rules:** a `Setting::Replication(FeedRules)`, chained into `Settings::feed_rules`, and dated by `date_feeds`. Its rules want `WriteKind::Amendment` too, and keep the destination in `details`. The simulator's `mirror` target already has such a rule.
-- **Targets:** a variant of `targets::Address` for S3, and one for NATS. PutBucketNotificationConfiguration must then refuse a target of the wrong kind.
-- **Sending:** a `Record` is only a hint, with the bucket's id, the rule's id and the register. A first try is dropped after 5 s, so a courier should fail long copies at once and leave them to the spool. That sends one batch at a time from each disk.
-- **Existing objects:** `resync`, which now goes by target and would need to go by bucket.
-- **Status:** a batch's name has the epoch of its earliest record. Copy the floors, and wait until no batch of an earlier epoch is left.
-- **Not designed:** the order of versions at the other site, repeated sends, finding the marker to remove, and lifecycle's sparing of what is unsent.
+It has [an entry of its own](a-second-site.md). A courier may now give some records back, which wait in the spool and hold up no others.
 
 ## Known costs
 

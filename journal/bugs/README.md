@@ -515,6 +515,6 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A scene counts on its dice to let a disk open](a-scene-counts-on-its-dice-to-open-a-disk.md) | fixed |
 | [A platter that goes back alone is not always noticed](a-platter-goes-back-alone.md) | **open** |
 | [A change of tags leaves the whole object to the flash](tags-leave-an-object-to-the-flash.md) | **open** |
-| [Events wait for a dead owner, and nothing shows it](events-wait-for-a-dead-owner.md) | **open** |
+| [Events wait for a dead owner, and nothing shows it](events-wait-for-a-dead-owner.md) | fixed |
 | [A crash leaves a spare on flash](a-crash-leaves-a-spare-on-flash.md) | fixed |
 | [The oracle misses a put under its first birth](the-oracle-misses-a-put-under-its-first-birth.md) | fixed |

@@ -17,7 +17,6 @@ use serde::{Deserialize, Serialize};
 use crate::checksum::{Checksum, Scheme};
 use crate::envelope::Envelope;
 use crate::parts::Layout;
-use crate::second_site::ORIGIN;
 use crate::tags::Tags;
 
 const FORMAT: u8 = 1;
@@ -39,6 +38,9 @@ pub const STANDARD_HEADERS: [HeaderName; 6] = [
 
 /// What the names of a user's own headers start with.
 pub const USER_PREFIX: &str = "x-amz-meta-";
+
+/// Where a copy at a second site names its original.
+pub const ORIGIN: HeaderName = HeaderName::from_static("x-amz-meta-original-version");
 
 /// S3's limits on a user's own headers (less the prefix), and on all of them.
 const MAX_USER_BYTES: usize = 2 * 1024;
@@ -81,6 +83,14 @@ pub fn plain_metadata(content_type: Option<&HeaderValue>, envelope: Option<Envel
         HeaderMap::from_iter(content_type.map(|it| (header::CONTENT_TYPE, it.clone())));
     let headers = StoredHeaders::take(&mut headers).unwrap_or_default();
     ObjectRecord { headers, envelope, ..ObjectRecord::default() }.encode()
+}
+
+/// The tags of an object with this metadata, and these tags kept apart.
+pub fn tags_of(metadata: &[u8], apart: Option<Bytes>) -> S3Result<Tags> {
+    match apart {
+        Some(stored) => Tags::decode(&stored),
+        None => Ok(ObjectRecord::decode_with_annex(metadata)?.1.tags),
+    }
 }
 
 /// Whether a record is that of something encrypted.

@@ -7,19 +7,15 @@ use cairn_cluster::{Address, ByteRange, Coordinator, ObjectInfo};
 use cairn_map::{Bucket, FeedRules, TagSet};
 use futures::TryFutureExt;
 use hyper::HeaderMap;
-use hyper::header::{CONTENT_LENGTH, ETAG, HeaderName};
+use hyper::header::{CONTENT_LENGTH, ETAG};
 use s3s::S3Result;
 use s3s::dto::ReplicationConfiguration;
 
 use crate::encryption::Object;
 use crate::encryption::request::announce;
 use crate::error::at_address;
-use crate::metadata::{ObjectRecord, Record};
-use crate::operations::tags_of;
+use crate::metadata::{ObjectRecord, Record, tags_of};
 use crate::{object_lock, text};
-
-/// Where a copy at a second site names its original.
-pub const ORIGIN: HeaderName = HeaderName::from_static("x-amz-meta-original-version");
 
 /// Knows the targets that are S3 stores, and what they have been sent.
 #[async_trait::async_trait]

@@ -19,8 +19,8 @@ use hyper::{HeaderMap, Method, Response};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 
-use crate::description::{text, version_id};
 use crate::error::{Error, Result, Side};
+use crate::headers::{text, version_id};
 use crate::xml::Element;
 pub use settings::Settings;
 

@@ -14,16 +14,16 @@ use indicatif::ProgressBar;
 use tokio::sync::Semaphore;
 
 use crate::bucket::{Bucket, Request};
-use crate::description::{self, Description, Digest, ENCRYPTION, Tags, text, version_id};
+use crate::description::{self, Description, Digest, ENCRYPTION, Tags};
 use crate::error::{Error, Result, Side, retry};
+use crate::headers::{NULL, text, version_id};
 use crate::ledger::{Ledger, Row, Stored};
-use crate::listing::bare_etag;
+use crate::listing::{Listed, bare_etag};
 use crate::lock::Lock;
-use crate::original::{Contents, Original, Piece, Stream, as_stored};
+use crate::original::{Contents, MIN_PART_BYTES, Original, Piece, Stream, as_stored};
 
 const MIB: u64 = 1 << 20;
 const MAX_PUT_BYTES: u64 = 5 << 30;
-pub const MIN_PART_BYTES: u64 = 5 * MIB;
 const MAX_PARTS: u64 = 10_000;
 /// The sizes of parts that common clients use.
 const USUAL_PART_MIB: [u64; 8] = [8, 5, 16, 15, 64, 50, 100, 128];
@@ -108,6 +108,29 @@ struct Part {
     size_bytes: u64,
     /// As an element of the completion, or empty.
     checksum: String,
+}
+
+impl Transfer {
+    /// Begins to read a version of the source.
+    pub async fn open<'a>(
+        &self,
+        method: Method,
+        key: &'a str,
+        version: &'a Listed,
+    ) -> Result<Original<'a>> {
+        let (id, has_body) = (self.source.id(&version.id), method == Method::GET);
+        let (description, answer) = self.describe(&self.source, method, key, id).await?;
+        let (head, body) = answer.into_parts();
+        if version.id == NULL && description.etag != version.etag {
+            return Err(Error::Changed);
+        } else if head.headers.contains_key("x-amz-missing-meta") {
+            return Err(Error::Object(
+                "it has metadata that the source cannot show; copy it by hand".into(),
+            ));
+        }
+        let body = has_body.then(|| self.source.stream(body).boxed()).into();
+        Ok(Original { key, id, description, answer: head.headers, body })
+    }
 }
 
 impl<S: Contents> Transfer<S> {

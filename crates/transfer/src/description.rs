@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::bucket::{Bucket, Request};
 use crate::error::{Error, Result, Side};
-use crate::listing::{NULL, bare_etag};
+use crate::headers::text;
+use crate::listing::bare_etag;
 use crate::lock::Lock;
 
 pub const ENCRYPTION: &str = "x-amz-server-side-encryption";
@@ -171,13 +172,4 @@ async fn set_tags(bucket: &Bucket, key: &str, id: Option<&str>, tags: &Tags) -> 
     }
     let put = Request::new(Method::PUT, key).query("tagging", "").version(id);
     bucket.send(put.xml(document + "</TagSet></Tagging>")?).await.map(drop)
-}
-
-/// Empty if there is no such header.
-pub fn text<'a>(headers: &'a HeaderMap, name: &str) -> &'a str {
-    headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
-}
-
-pub fn version_id(answer: &HeaderMap) -> String {
-    Some(text(answer, "x-amz-version-id")).filter(|id| !id.is_empty()).unwrap_or(NULL).into()
 }

@@ -11,6 +11,7 @@ mod bucket;
 mod copy;
 mod description;
 mod error;
+mod headers;
 mod ledger;
 mod listing;
 mod lock;

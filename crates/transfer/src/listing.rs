@@ -10,10 +10,8 @@ use time::format_description::well_known::Rfc3339;
 
 use crate::bucket::{Bucket, Request};
 use crate::error::{Error, Result, retry};
+use crate::headers::NULL;
 use crate::xml::Element;
-
-/// The id of a version that was written without versioning. A later write can replace it.
-pub const NULL: &str = "null";
 
 /// A version or a delete marker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

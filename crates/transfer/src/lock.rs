@@ -5,8 +5,8 @@ use time::format_description::well_known::Rfc3339;
 use time::{Duration, OffsetDateTime};
 
 use crate::bucket::{Bucket, Request};
-use crate::description::text;
 use crate::error::{Error, Result, Side};
+use crate::headers::text;
 use crate::listing::parse_time;
 use crate::xml::Element;
 

@@ -9,10 +9,9 @@ use hyper::{HeaderMap, Method};
 use parking_lot::Mutex;
 
 use crate::bucket::{Bucket, Request};
-use crate::copy::{MIN_PART_BYTES, Transfer};
-use crate::description::{Description, Tags, text};
+use crate::description::{Description, Tags};
 use crate::error::{Error, Result, Side};
-use crate::listing::{Listed, NULL};
+use crate::headers::text;
 use crate::lock::Lock;
 
 /// Each as in its header, and as in XML.
@@ -23,6 +22,8 @@ const CHECKSUMS: [(&str, &str); 5] = [
     ("x-amz-checksum-sha1", "SHA1"),
     ("x-amz-checksum-sha256", "SHA256"),
 ];
+
+pub const MIN_PART_BYTES: u64 = 5 << 20;
 
 /// Some of an object's bytes.
 pub type Stream = BoxStream<'static, Result<Bytes>>;
@@ -88,29 +89,6 @@ impl Contents for Bucket {
             (text(first.headers(), "content-length").parse(), original.description.size_bytes);
         Ok(text(first.headers(), "x-amz-mp-parts-count").parse() == Ok(count)
             && length.is_ok_and(|length| (MIN_PART_BYTES..size_bytes).contains(&length)))
-    }
-}
-
-impl Transfer {
-    /// Begins to read a version of the source.
-    pub async fn open<'a>(
-        &self,
-        method: Method,
-        key: &'a str,
-        version: &'a Listed,
-    ) -> Result<Original<'a>> {
-        let (id, has_body) = (self.source.id(&version.id), method == Method::GET);
-        let (description, answer) = self.describe(&self.source, method, key, id).await?;
-        let (head, body) = answer.into_parts();
-        if version.id == NULL && description.etag != version.etag {
-            return Err(Error::Changed);
-        } else if head.headers.contains_key("x-amz-missing-meta") {
-            return Err(Error::Object(
-                "it has metadata that the source cannot show; copy it by hand".into(),
-            ));
-        }
-        let body = has_body.then(|| self.source.stream(body).boxed()).into();
-        Ok(Original { key, id, description, answer: head.headers, body })
     }
 }
 

@@ -12,8 +12,9 @@ use crate::bucket::Request;
 use crate::copy::{Extra, Transfer, Write};
 use crate::description::Description;
 use crate::error::{Error, Result, Side};
+use crate::headers::NULL;
 use crate::ledger::{Ledger, Row, Stage, Stored};
-use crate::listing::{Listed, NULL};
+use crate::listing::Listed;
 use crate::lock::{self, Lock};
 use crate::report::{Notes, Outcome};
 

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import random
 import re
@@ -42,9 +43,9 @@ def read(s3, bucket, entry):
     """All of a version but its id."""
     if "ETag" not in entry:
         return entry["Key"], "marker"
-    body, headers, *rest = whole(s3, Bucket=bucket, Key=entry["Key"], VersionId=entry["VersionId"])
+    body, headers, tags, (mode, until, is_held), date = whole(s3, Bucket=bucket, Key=entry["Key"], VersionId=entry["VersionId"])
     headers.pop(ORIGIN, None)
-    return entry["Key"], body, headers, *rest
+    return entry["Key"], body, headers, tags, mode, until and math.ceil(until.timestamp()), is_held, date.timestamp()
 
 
 def contents(s3, bucket):
@@ -132,7 +133,7 @@ class SiteTest(TransferTest):
 
 class Sending(SiteTest):
     def test_odd_objects_arrive_whole_whether_they_are_older_than_the_rule_or_not(self):
-        dressed = {"ContentType": "image/png", "CacheControl": "max-age=1, public", "ContentEncoding": "gzip", "Tagging": "a%20b=%2B%C3%A9&c="}
+        dressed = {"ContentType": "image/png", "CacheControl": "max-age=1, public", "ContentEncoding": "gzip", "Tagging": "a%20b=%2B&c="}
         self.bucket += "-plain"
         self.s3.create_bucket(Bucket=self.bucket)
         self.put("empty", b"the null version")

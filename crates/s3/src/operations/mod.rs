@@ -46,7 +46,7 @@ pub use self::notifications::TARGET_ARN;
 #[cfg(test)]
 pub use self::notifications::Wording;
 pub use self::policies::is_kept_private;
-pub use self::tagging::{decode_tags, tags_of};
+pub use self::tagging::decode_tags;
 use crate::Config;
 use crate::encryption::Keys;
 use crate::guard::{InUse, Permit, Submission};

@@ -11,7 +11,8 @@ use super::direct::ObjectRequest;
 use super::{Answer, Operations, permit};
 use crate::encryption::Object;
 use crate::error::{OrS3Error, unlisted};
-use crate::second_site::{ORIGIN, SecondSites};
+use crate::metadata::ORIGIN;
+use crate::second_site::SecondSites;
 
 impl Operations {
     pub(super) async fn get_bucket_replication(

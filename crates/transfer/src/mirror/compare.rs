@@ -6,7 +6,8 @@ use super::plan::{Found, Wanted, plan};
 use super::{origin_of, rank_in};
 use crate::copy::Transfer;
 use crate::error::{Error, Result};
-use crate::listing::{Listed, NULL};
+use crate::headers::NULL;
+use crate::listing::Listed;
 use crate::report::Outcome;
 
 impl Transfer {

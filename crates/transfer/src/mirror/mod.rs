@@ -22,9 +22,10 @@ use self::converge::{Sites, converge};
 use self::plan::Found;
 use crate::bucket::{Bucket, Request, Settings, Store};
 use crate::copy::{Options, Transfer, Write};
-use crate::description::{self, ORIGIN, text};
+use crate::description::{self, ORIGIN};
 use crate::error::{Error, Result, Side};
-use crate::listing::{Listed, Listing, NULL};
+use crate::headers::{NULL, text};
+use crate::listing::{Listed, Listing};
 use crate::lock::{self, Lock};
 use crate::original::{Contents, Original};
 
