@@ -203,17 +203,34 @@ impl<S: Contents> Transfer<S> {
                 .header("x-amz-checksum-algorithm", algorithm)?
                 .header("x-amz-checksum-type", kind)?;
         }
-        let create = self.creating(&original, create)?;
-        let upload_id = self.destination.document(create).await?.text("UploadId").to_owned();
-        if upload_id.is_empty() {
-            return Err(Error::malformed(Side::Destination, "an upload has no id"));
-        }
+        let upload_id = self.begin_upload(self.creating(&original, create)?).await?;
         let outcome = self.upload(&original, write, &upload_id).await;
         if outcome.is_err() {
             // If this fails too, the next attempt finds the upload in the ledger.
             drop(self.abort(key, &upload_id).await);
         }
         outcome
+    }
+
+    async fn begin_upload(&self, create: Request) -> Result<String> {
+        let upload_id = self.destination.document(create).await?.text("UploadId").to_owned();
+        (Some(upload_id).filter(|it| !it.is_empty()))
+            .ok_or_else(|| Error::malformed(Side::Destination, "an upload has no id"))
+    }
+
+    /// Whether the destination takes a part without the checksum that its upload is to have. One that
+    /// refuses a real part may hang up before its answer is read, so this tries an empty one.
+    pub async fn works_out_checksums(&self, key: &str) -> Result<bool> {
+        let create = Request::new(Method::POST, key).query("uploads", "").bytes("")?;
+        let upload_id =
+            self.begin_upload(create.header("x-amz-checksum-algorithm", "CRC32")?).await?;
+        let part = in_upload(Method::PUT, key, &upload_id).query("partNumber", "1").bytes("")?;
+        let answer = self.destination.send(part).await;
+        self.abort(key, &upload_id).await?;
+        match answer {
+            Err(error) if error.status() == Some(400) => Ok(false),
+            answer => Ok(answer?.headers().contains_key("x-amz-checksum-crc32")),
+        }
     }
 
     pub async fn abort(&self, key: &str, upload_id: &str) -> Result<()> {

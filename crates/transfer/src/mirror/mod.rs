@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use hyper::{HeaderMap, Method};
 use indicatif::ProgressBar;
 use quick_cache::sync::Cache;
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 
 pub use self::converge::{Ending, Errand, Version};
 use self::converge::{Sites, converge};
@@ -55,6 +55,7 @@ pub struct Mirror<S> {
     transfer: Transfer<S>,
     /// By key and id there: what each is, and whether it has been amended.
     known: Cache<(String, String), (Found, bool)>,
+    works_out_checksums: OnceCell<bool>,
 }
 
 struct Key<'a, S> {
@@ -77,7 +78,7 @@ impl<S: Source> Mirror<S> {
             parts: Semaphore::new(Options::WITHOUT_A_COMMAND.parts_at_once()),
             progress: ProgressBar::hidden(),
         };
-        Ok(Self { transfer, known: Cache::new(KNOWN_COPIES) })
+        Ok(Self { transfer, known: Cache::new(KNOWN_COPIES), works_out_checksums: OnceCell::new() })
     }
 
     /// Whether the second site's bucket is still as it was. If not, connect again.
@@ -117,7 +118,8 @@ impl<S: Source> Key<'_, S> {
     }
 
     async fn identify(&self, listed: Listed) -> Result<(String, Found)> {
-        let (Mirror { transfer, known }, at) = (self.mirror, (self.key.into(), listed.id.clone()));
+        let (Mirror { transfer, known, .. }, at) =
+            (self.mirror, (self.key.into(), listed.id.clone()));
         if let Some((found, _)) = known.get(&at) {
             return Ok((listed.id, found));
         }
@@ -151,26 +153,20 @@ impl<S: Source> Sites for Key<'_, S> {
 
     async fn append(&self, version: &Version) -> Result<String> {
         let transfer = &self.mirror.transfer;
-        let open = async |with_body| {
-            let mut original = transfer.source.open(self.key, version, with_body).await?;
-            original.description.keep_date(&version.date)?;
-            original.description.name_origin(&origin(version))?;
-            // It may turn out to be one of two, and then must be free to go.
-            original.description.lock = Lock::default();
-            Ok(original)
-        };
-        let (original, write) =
-            (open(true).await?, Write { condition: HeaderMap::new(), row: None });
-        let has_checksummed_parts = original.has_checksummed_parts();
-        let stored = match transfer.send(original, &write).await {
-            // Some stores want each part's checksum ahead of its bytes. The ETag proves those as well.
-            Err(Error::Status { side: Side::Destination, status: 400, .. })
-                if has_checksummed_parts =>
-            {
-                transfer.send(open(false).await?.without_checksum(), &write).await
-            }
-            stored => stored,
-        }?;
+        let mut original = transfer.source.open(self.key, version, true).await?;
+        original.description.keep_date(&version.date)?;
+        original.description.name_origin(&origin(version))?;
+        // It may turn out to be one of two, and then must be free to go.
+        original.description.lock = Lock::default();
+        let ask = || transfer.works_out_checksums(self.key);
+        if original.has_checksummed_parts()
+            && !*self.mirror.works_out_checksums.get_or_try_init(ask).await?
+        {
+            // The ETag proves the bytes as well.
+            original = original.without_checksum();
+        }
+        let stored =
+            transfer.send(original, &Write { condition: HeaderMap::new(), row: None }).await?;
         if stored.id == NULL {
             return Err(Error::Fatal("its bucket no longer keeps versions".into()));
         }
