@@ -20,12 +20,23 @@ A listing by prefix asks every disk of a Cairn, so two for each put would not sc
 
 `transfer/src/mirror/model.rs` runs the real loop on two stores in memory, with senders that race and die, failed puts that show late, deletes by id and expiry. It has no lock that refuses a delete, and no listing in pages.
 
-MUTATIONS
+It makes 10,000 runs with deletes by id and expiry, and 10,000 without. None fails. With one change each:
 
-- I had a sender leave newer versions to their own senders, so that a busy key lets it end. But a marker that it removes may have come to stand for a newer one: 10 runs in 20,000. It now starts afresh after a removal.
-- A marker that expires with all beneath it must stay at the second site, or a deleted photo would come back there. A slow sender can still uncover the key just as it expires: 12 in 20,000. It now covers that again, unless it dies too: 6 in 20,000, where a day is as short as a request. That is among [the limits](../docs/second-site.md#what-s3-cannot-promise).
+| Change | Runs of 20,000 that fail |
+|---|--:|
+| No second look after appending | 3,527 |
+| A marker goes even if nothing live is beneath it | 115 |
+| The first site is listed first | 8 |
+| A key that has just expired is not covered again | 5 |
+| No fresh start after a removal | 4 |
+
+The last two were not in my first design:
+
+- I had a sender leave newer versions to their own senders, so that a busy key lets it end. But a marker that it removes may have come to stand for a newer one. It now starts afresh after a removal.
+- A marker that expires with all beneath it must stay at the second site, or a deleted photo would come back there. A slow sender can still uncover the key just as it expires. It now covers that again, unless it dies too. That happened in 6 of 20,000 runs, where a day is as short as a request. So the model demands this only of runs with no death, and it is among [the limits](../docs/second-site.md#what-s3-cannot-promise).
 
 **What it missed.** With seven writes a run, all senders ended. On real processes, senders that raced through 60 versions of one key had not ended after 30 s, as each kept spoiling the other's order. A sender now checks that it is still on top before each further append, and if not waits until the key is quiet.
+In the model, three senders of 60 versions then make at most 114 writes, and without it 172. It never showed them not to end.
 
 ## Knowing what has arrived
 
@@ -49,7 +60,14 @@ The floors are up to 20 minutes late, which no user who polls would believe. So 
 
 ## On real processes
 
-MEASURES
+`cairn/tests/s3/second_site.py` reads back every version at both sites. It kills, pauses and wipes nodes while the second site fails and loses answers, and it runs the runbook's own lines after the first site is destroyed. It cuts no node off.
+
+MinIO, of January 2025, was tried by hand with the same tests, and taught two things:
+
+- It makes no marker on an absent key or on another marker. Such a key waited for ever. A node now tries a store once, and then leaves those markers out.
+- It refuses a part that lacks its upload's checksum, and hangs up before the refusal is read. So that too is tried once, with an empty part.
+
+Of 100 puts of 16 kB, one at a time, the copy could be read at a second `cairn dev` 223 ms after the put's answer at the median, and 434 ms at most. That is one run, on loopback, in an unoptimized build on a very busy machine.
 
 Not measured: the cost on full hard disks at 142 operations a second, a real distance, Amazon's S3, and how fast billions of existing objects are listed.
 

@@ -34,6 +34,8 @@ pub enum Outcome {
     Outlived,
     /// The second site has it twice.
     Repeated,
+    /// It is a marker that hides nothing, and the second site has made none for it.
+    Idle,
     Missing,
     Misplaced,
     Differs,
@@ -171,6 +173,7 @@ impl Report {
             (Outcome::Equal, _) => "equal",
             (Outcome::Outlived, _) => "outlived",
             (Outcome::Repeated, _) => "repeated",
+            (Outcome::Idle, _) => "idle",
             (Outcome::Missing, _) => "missing",
             (Outcome::Misplaced, _) => "misplaced",
             (Outcome::Differs, _) => "different",

@@ -3,6 +3,7 @@
 `intruders` and `fuzz` go through these, and fail if the node has an operation that is not here.
 """
 
+import functools
 import json
 import re
 import uuid
@@ -84,8 +85,6 @@ class Scene:
         s3.put_bucket_tagging(**self.bucket, Tagging={"TagSet": [{"Key": "of", "Value": "bucket"}]})
         s3.put_bucket_lifecycle_configuration(**self.bucket, **lifecycle(30))
         s3.put_bucket_encryption(**self.locked, **ENCRYPTION)
-        add_second_site(locked)
-        s3.put_bucket_replication(**replication(locked, "a"))
         s3.put_bucket_policy(**policy(full, "forbidden"))
         s3.put_public_access_block(**self.bucket, **block(True))
         s3.put_bucket_ownership_controls(**self.bucket, **ownership("ObjectWriter"))
@@ -94,6 +93,13 @@ class Scene:
         self.part = self.upload | {"PartNumber": 1}
         etag = s3.upload_part(**self.part, Body=b"part")["ETag"]
         self.parts = {"MultipartUpload": {"Parts": [{"PartNumber": 1, "ETag": etag}]}}
+
+    @functools.cached_property
+    def replicated(self):
+        """The bucket with a lock, once it has a rule. That takes long, so few scenes get one."""
+        add_second_site(self.names[2])
+        BucketTest.s3.put_bucket_replication(**replication(self.names[2], "a"))
+        return self.locked
 
     def state(self):
         """All that an operation could change."""
@@ -105,7 +111,6 @@ class Scene:
             s3.get_bucket_tagging(**self.bucket),
             s3.get_bucket_lifecycle_configuration(**self.bucket),
             s3.get_bucket_encryption(**self.locked),
-            s3.get_bucket_replication(**self.locked),
             s3.get_bucket_policy(**self.bucket),
             s3.get_public_access_block(**self.bucket),
             s3.get_bucket_ownership_controls(**self.bucket),
@@ -151,9 +156,9 @@ OPERATIONS = {
     "DeleteBucketEncryption": (OWNER, lambda it: it.locked),
     "GetBucketNotificationConfiguration": (OWNER, lambda it: it.bucket),
     "PutBucketNotificationConfiguration": (OWNER, lambda it: it.bucket | {"NotificationConfiguration": {}}),
-    "GetBucketReplication": (OWNER, lambda it: it.locked),
-    "PutBucketReplication": (OWNER, lambda it: replication(it.names[2], "b")),
-    "DeleteBucketReplication": (OWNER, lambda it: it.locked),
+    "GetBucketReplication": (OWNER, lambda it: it.replicated),
+    "PutBucketReplication": (OWNER, lambda it: replication(it.replicated["Bucket"], "b")),
+    "DeleteBucketReplication": (OWNER, lambda it: it.replicated),
     "GetBucketSetting": (OWNER, lambda it: it.bucket),
     "PutBucketSetting": (OWNER, lambda it: it.bucket | {"BucketLoggingStatus": {}}),
     "DeleteBucketSetting": (OWNER, lambda it: it.bucket),

@@ -147,6 +147,7 @@ class OfBuckets(WithObjects):
 
     def test_a_deny_of_everything_stops_every_operation_but_those_on_the_policy(self):
         scene = Scene("public-read")
+        self.s3.get_bucket_replication(**scene.replicated)
         for name in scene.names[:3]:
             self.s3.put_bucket_policy(Bucket=name, Policy=for_everybody([statement("Deny", "s3:*", [name, f"{name}/*"], PLAIN)]))
         spared = {"ListBuckets", "CreateBucket", "GetBucketPolicy", "PutBucketPolicy", "DeleteBucketPolicy", "DeleteObjects"}

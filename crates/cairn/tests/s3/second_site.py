@@ -14,11 +14,12 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from botocore.config import Config
 from botocore.exceptions import BotoCoreError, ClientError
 from moving_in import DIFFERS, ODD_KEYS, OLD, REPOSITORY, TransferTest, history, locked, merge_in_order, retention, whole
-from relay import Request, error, relay
+from relay import Answer, Request, error, relay
 from support import CLUSTER, MIB, client
 
 FIRST = os.environ["CAIRN_OLD_CLUSTER"]
@@ -61,6 +62,7 @@ class SiteTest(TransferTest):
     """The target has the name of the bucket there."""
 
     maxDiff = 2000
+    merges_markers = not IS_CAIRN
     new = client_of(SECOND)
 
     def setUp(self):
@@ -108,7 +110,7 @@ class SiteTest(TransferTest):
         return [self.new.get_object(**self.to(key), VersionId=it["VersionId"])["Body"].read() if "ETag" in it else None for it in entries[::-1]]
 
     def eventually(self, check):
-        deadline = time.monotonic() + int(os.environ.get("WAIT", 180))
+        deadline = time.monotonic() + 180
         while True:
             try:
                 return check()
@@ -122,8 +124,14 @@ class SiteTest(TransferTest):
         self.eventually(lambda: self.assertEqual(self.there(key), bodies))
 
     def until_equal(self):
-        self.eventually(lambda: self.assertEqual(contents(self.new, self.target), contents(self.s3, self.bucket)))
-        self.eventually(lambda: self.assertIn(f"{len(history(self.s3, self.bucket))} equal, 0 failed", self.compare()))
+        def check():
+            expected = contents(self.s3, self.bucket)
+            if self.merges_markers:
+                expected = [it for it, beneath in zip(expected, [*expected[1:], ("",)]) if it[1] != "marker" or (beneath[0] == it[0] and beneath != it)]
+            self.assertEqual(contents(self.new, self.target), expected)
+            self.assertRegex(self.compare(), rf"(?m)^{len(expected)} equal, (\d+ idle, )?0 failed")
+
+        self.eventually(check)
 
     def until_settled(self):
         """Until the floors have passed a new write, and so all before it in its partition."""
@@ -211,6 +219,20 @@ class Sending(SiteTest):
         self.set_rules({})
         self.until_equal()
 
+    def test_a_store_that_makes_no_marker_which_hides_nothing_gets_all_else(self):
+        def merge_markers(request):
+            key = urlsplit(request.path).path.split("/", 2)[-1]
+            if request.command == "DELETE" and "?" not in request.path and self.there(key)[-1:] in ([], [None]):
+                return Answer(204, {}, b"")
+            return request.forward()
+
+        self.at_destination, self.merges_markers = merge_markers, True
+        self.replicate()
+        for body in None, b"1", None, None, b"2":
+            self.put("key", body) if body else self.delete("key")
+        self.until_equal()
+        self.assertEqual(self.there("key"), [b"1", None, b"2"])
+
     def test_a_write_whose_answer_is_lost_leaves_one_copy(self):
         lost = set()
 
@@ -246,6 +268,18 @@ class Sending(SiteTest):
         self.eventually(lambda: self.assertIn("5 equal, 1 foreign, 0 failed", self.compare(status=DIFFERS)))
         self.new.delete_object(**self.to("foreign"), VersionId=foreign)
         self.until_equal()
+
+
+class OverTls(SiteTest):
+    def test_a_site_is_sent_nothing_unless_its_authority_is_trusted(self):
+        self.destination = ",".join(node["s3"] for node in SECOND["nodes"])
+        self.add_target()
+        self.assertIn("certificate", self.assert_fails("InvalidRequest", self.set_rules, {})["Error"]["Message"])
+        words = ["--s3", self.destination, "--bucket", f"{self.bucket}={self.target}", "--authority-file", SECOND["authority_file"]]
+        self.admin("add-target", self.target, *words)
+        self.set_rules({})
+        self.put("key", b"1", ServerSideEncryption="AES256")
+        self.until_there("key", [b"1"])
 
 
 class Rules(SiteTest):

@@ -7,7 +7,8 @@ const SMALL: [&str; 6] = ["--disks", "1", "--disk-size", "1GiB", "--set", "clust
 
 /// The second site is the one that the tests' other modules know.
 fn run_at_two_sites(tests: &str, first_options: &[&str], needs_a_new_cluster: bool) {
-    let (first, second) = (cluster(&[&SMALL, first_options].concat()), cluster(&SMALL));
+    let first = cluster(&[&SMALL, first_options].concat());
+    let second = cluster(&[&SMALL[..], if tests == "OverTls" { &["--tls"] } else { &[] }].concat());
     let new = needs_a_new_cluster.then(|| cluster(&SMALL));
     let mut variables = vec![
         ("CAIRN", cairn().get_program().into()),
@@ -29,6 +30,11 @@ fn a_second_site_gets_whole_histories() {
 #[test]
 fn a_rule_for_a_second_site_is_served_whole_or_refused() {
     run_at_two_sites("Rules", &[], false);
+}
+
+#[test]
+fn a_second_site_is_reached_over_tls() {
+    run_at_two_sites("OverTls", &[], false);
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use hyper::Method;
 
-use super::plan::{Found, Wanted, plan};
+use super::plan::{Found, Wanted, idle_markers, plan};
 use super::{origin_of, rank_in};
 use crate::copy::Transfer;
 use crate::error::{Error, Result};
@@ -56,6 +56,12 @@ impl Transfer {
                 }
             }
             readable.push((original, wanted, description));
+        }
+        let wanted = Vec::from_iter(readable.iter().map(|it| it.1));
+        if plan(&wanted, &found).places.len() < wanted.len() {
+            let mut idle = idle_markers(&wanted, &found).into_iter();
+            let merged = readable.extract_if(.., |_| idle.next() == Some(true));
+            outcomes.extend(merged.map(|it| (it.0.id.clone(), Outcome::Idle)));
         }
         let plan = plan(&Vec::from_iter(readable.iter().map(|it| it.1)), &found);
         let mut rest = Vec::from_iter(found.iter().map(Some));

@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::plan::{Found, Wanted, plan};
+use super::plan::{Found, Wanted, idle_markers, plan};
 use crate::error::{Error, Result};
 
 /// Only a key that keeps changing needs more than four.
@@ -63,6 +63,8 @@ pub trait Sites {
     /// Adds a copy without a lock, and gives its id.
     async fn append(&self, version: &Version) -> Result<String>;
     async fn append_marker(&self) -> Result<String>;
+    /// Whether the second site makes a marker that hides nothing.
+    async fn makes_idle_markers(&self) -> Result<bool>;
     /// Whether the second site is known to have something above the version with this id.
     async fn is_covered(&self, id: &str) -> Result<bool>;
     /// Waits for a random while, which grows with the number of `collisions`.
@@ -117,6 +119,10 @@ impl Progress {
             versions.retain(|it| !it.is_marker);
         }
         let (ids, found): (Vec<_>, Vec<_>) = copies.into_iter().unzip();
+        let idle = idle_markers(&Vec::from_iter(versions.iter().map(Version::wanted)), &found);
+        if idle.contains(&true) && !sites.makes_idle_markers().await? {
+            versions = versions.into_iter().zip(idle).filter(|it| !it.1).map(|it| it.0).collect();
+        }
         let plan = plan(&Vec::from_iter(versions.iter().map(Version::wanted)), &found);
         let (placed, lacking) = versions.split_at(plan.places.len());
         self.was_deleted = versions.last().map_or(self.was_deleted, |it| it.is_marker);

@@ -9,6 +9,7 @@ mod converge;
 mod model;
 mod plan;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -24,7 +25,7 @@ use crate::bucket::{Bucket, Request, Settings, Store};
 use crate::copy::{Options, Transfer, Write};
 use crate::description::{self, ORIGIN};
 use crate::error::{Error, Result, Side};
-use crate::headers::{NULL, text};
+use crate::headers::{NULL, text, version_id};
 use crate::listing::{Listed, Listing};
 use crate::lock::{self, Lock};
 use crate::original::{Contents, Original};
@@ -56,6 +57,7 @@ pub struct Mirror<S> {
     /// By key and id there: what each is, and whether it has been amended.
     known: Cache<(String, String), (Found, bool)>,
     works_out_checksums: OnceCell<bool>,
+    makes_idle_markers: OnceCell<bool>,
 }
 
 struct Key<'a, S> {
@@ -78,7 +80,12 @@ impl<S: Source> Mirror<S> {
             parts: Semaphore::new(Options::WITHOUT_A_COMMAND.parts_at_once()),
             progress: ProgressBar::hidden(),
         };
-        Ok(Self { transfer, known: Cache::new(KNOWN_COPIES), works_out_checksums: OnceCell::new() })
+        Ok(Self {
+            transfer,
+            known: Cache::new(KNOWN_COPIES),
+            works_out_checksums: OnceCell::new(),
+            makes_idle_markers: OnceCell::new(),
+        })
     }
 
     /// Whether the second site's bucket is still as it was. If not, connect again.
@@ -176,6 +183,24 @@ impl<S: Source> Sites for Key<'_, S> {
 
     async fn append_marker(&self) -> Result<String> {
         self.mirror.transfer.destination.add_marker(self.key).await
+    }
+
+    /// Tries two on a key that nobody has, and removes them again.
+    async fn makes_idle_markers(&self) -> Result<bool> {
+        let try_it = || async {
+            let destination = &self.mirror.transfer.destination;
+            let (key, mut ids) =
+                (format!(".cairn-probe-{:032x}", rand::random::<u128>()), BTreeSet::new());
+            for _ in 0..2 {
+                let answer = destination.send(Request::new(Method::DELETE, &key)).await?;
+                ids.extend(Some(version_id(answer.headers())).filter(|it| it != NULL));
+            }
+            for id in &ids {
+                destination.send(Request::new(Method::DELETE, &key).version(Some(id))).await?;
+            }
+            Ok(ids.len() == 2)
+        };
+        self.mirror.makes_idle_markers.get_or_try_init(try_it).await.copied()
     }
 
     async fn is_covered(&self, id: &str) -> Result<bool> {

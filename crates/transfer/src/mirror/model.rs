@@ -51,6 +51,8 @@ struct World {
     hidden: Vec<String>,
     last_appended: Option<Found>,
     has_had_a_death: bool,
+    /// Whether the second site makes no marker that hides nothing.
+    merges_markers: bool,
 }
 
 struct Shared(RefCell<World>);
@@ -117,7 +119,11 @@ impl World {
         };
         let copies = self.second.iter().filter(is_live);
         let objects = self.first.iter().filter(|it| !it.is_marker);
-        let top = self.second.last().map(|it| &it.found);
+        let top = self
+            .second
+            .last()
+            .map(|it| &it.found)
+            .or(self.merges_markers.then_some(&Found::Marker));
         // Deletes by id do not travel.
         let is_newest = |it: &&Version| self.arrived.last().is_none_or(|last| *last <= it.rank);
         // A sender that uncovers a key, and dies as that expires, leaves no trace of the marker.
@@ -130,7 +136,7 @@ impl World {
             Some("another version is current")
         } else if is_sure_to_be_hidden && top.is_some_and(|it| *it != Found::Marker) {
             Some("an object that has expired is back")
-        } else if faults != Faults::All
+        } else if (faults != Faults::All && !self.merges_markers)
             && !self.second.iter().map(|it| it.found.clone()).eq(self.first.iter().map(found))
         {
             Some("the markers differ")
@@ -193,7 +199,16 @@ impl Sites for Shared {
     }
 
     async fn append_marker(&self) -> Result<String> {
-        Ok(self.ask(|it| it.add_copy(Found::Marker, None)).await)
+        let delete = |it: &mut World| match it.second.last() {
+            None if it.merges_markers => String::new(),
+            Some(top) if it.merges_markers && top.found == Found::Marker => top.id.clone(),
+            _ => it.add_copy(Found::Marker, None),
+        };
+        Ok(self.ask(delete).await)
+    }
+
+    async fn makes_idle_markers(&self) -> Result<bool> {
+        Ok(!self.0.borrow().merges_markers)
     }
 
     async fn is_covered(&self, id: &str) -> Result<bool> {
@@ -237,6 +252,7 @@ impl Sites for Shared {
 /// What is wrong at the end of one run.
 fn run(seed: u64, faults: Faults) -> Option<String> {
     let (shared, mut dice) = (Shared(RefCell::default()), StdRng::seed_from_u64(seed));
+    shared.0.borrow_mut().merges_markers = seed % 4 == 3;
     // Each with its speed.
     let mut senders = Vec::<(LocalBoxFuture<()>, u32)>::new();
     let (mut writes, write_chance) = (0, *[0.02, 0.1, 0.4].choose(&mut dice)?);
@@ -313,7 +329,7 @@ fn senders_that_race_through_a_long_history_write_little_of_it_twice() {
         world.count
     });
     let most = writes.max().unwrap_or_default();
-    assert!(most <= VERSIONS * 3, "{VERSIONS} versions have taken {most} writes");
+    assert!(most <= VERSIONS * 5 / 2, "{VERSIONS} versions have taken {most} writes");
     println!("at most {most} writes");
 }
 

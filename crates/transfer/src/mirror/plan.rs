@@ -37,6 +37,21 @@ pub struct Plan {
     pub is_only_behind: bool,
 }
 
+/// Which of `wanted` are markers that hide nothing at either site. Some stores make no such marker.
+pub fn idle_markers(wanted: &[Wanted], found: &[Found]) -> Vec<bool> {
+    let has_copy_in = |after: &str, before: &str| {
+        found
+            .iter()
+            .any(|it| matches!(it, Found::Copy(it) if after < it.as_str() && it.as_str() < before))
+    };
+    let beneath =
+        std::iter::once(Wanted { rank: "", is_marker: true }).chain(wanted.iter().copied());
+    let is_idle = |(it, beneath): (&Wanted, Wanted)| {
+        it.is_marker && beneath.is_marker && !has_copy_in(beneath.rank, it.rank)
+    };
+    wanted.iter().zip(beneath).map(is_idle).collect()
+}
+
 /// Both are oldest first.
 pub fn plan(wanted: &[Wanted], found: &[Found]) -> Plan {
     let copies = found.iter().enumerate().filter_map(|(at, it)| match it {
