@@ -20,7 +20,7 @@ A listing by prefix asks every disk of a Cairn, so two for each put would not sc
 
 `transfer/src/mirror/model.rs` runs the real loop on two stores in memory, with senders that race and die, failed puts that show late, deletes by id and expiry. It has no lock that refuses a delete, and no listing in pages.
 
-It makes 10,000 runs with deletes by id and expiry, and 10,000 without. None fails. With one change each:
+It makes 10,000 runs with deletes by id and expiry, and 10,000 without. None fails. With one change each, before a quarter of the runs got a store that merges markers:
 
 | Change | Runs of 20,000 that fail |
 |---|--:|

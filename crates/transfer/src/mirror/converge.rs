@@ -82,7 +82,8 @@ pub trait Sites {
 struct Progress {
     /// The first site's top rank when it began. Later versions have senders of their own.
     goal: Option<String>,
-    /// Whether the first site had a marker on top, when it was last seen to have anything.
+    /// Whether the first site had a marker on top when it was last seen to have anything, or this sender
+    /// has removed one since.
     was_deleted: bool,
     /// By id there: as of which amendment each copy is known to be right.
     checked: BTreeMap<String, Option<String>>,
@@ -164,6 +165,7 @@ impl Progress {
             }
         }
         for at in plan.surplus {
+            self.was_deleted |= found[at] == Found::Marker;
             if !self.stuck.contains(&ids[at]) {
                 match sites.remove(&ids[at], &found[at]).await? {
                     // A marker may have come to stand for a later one, whose sender is done.
