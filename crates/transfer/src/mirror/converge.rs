@@ -133,7 +133,10 @@ impl Progress {
         let top = versions.last().map(|it| it.rank.clone());
         let goal = self.goal.get_or_insert(top.unwrap_or_default());
 
-        if lacking.first().is_some_and(|it| it.rank <= *goal || !plan.is_only_behind) {
+        let is_due = lacking.first().is_some_and(|it| it.rank <= *goal || !plan.is_only_behind);
+        let hides_nothing =
+            found.last() == Some(&Found::Marker) && lacking.iter().all(|it| it.is_marker);
+        if is_due && (!hides_nothing || sites.makes_idle_markers().await?) {
             let bytes: u64 = lacking.iter().map(|it| it.size_bytes).sum();
             if errand.max_bytes.is_some_and(|most| bytes > most) {
                 return Ok(Some(Ending::PutOff));

@@ -173,7 +173,9 @@ impl Shared {
             let is_due = it.first.last().is_some_and(|it| it.is_marker) && ids(it) == judged;
             if is_due {
                 assert!(it.first.iter().all(|one| one.is_marker || it.has_copy(&one.rank)));
-                let is_newest = it.arrived.last() < judged.last();
+                // Such a store has no marker for a copy that is on its way, and was deleted by its id.
+                let is_covered = !it.merges_markers || !it.second.is_empty();
+                let is_newest = is_covered && it.arrived.last() < judged.last();
                 (it.first, it.hidden, it.is_expired) = (Vec::new(), Vec::new(), is_newest);
             }
         };
