@@ -127,6 +127,7 @@ impl World {
         // Deletes by id do not travel.
         let is_newest = |it: &&Version| self.arrived.last().is_none_or(|last| *last <= it.rank);
         // A sender that uncovers a key, and dies as that expires, leaves no trace of the marker.
+        // Four seeds in 100,000, from 34,737 on, do the same with no death. See `journal/a-second-site.md`.
         let is_sure_to_be_hidden = self.is_expired && !self.has_had_a_death;
         if !(copies.map(|it| (it.found.clone(), &it.amendment, it.has_lock)))
             .eq(objects.map(|it| (found(it), &it.amendment, it.has_lock)))
