@@ -485,6 +485,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The simulated operator leaves a time that was accepted by a slow clock](a-time-accepted-by-a-slow-clock.md) | fixed |
 | [The oracle cannot open a drive that its node can](the-oracle-cannot-open-what-a-node-can.md) | fixed |
 | [A rotten version cannot be deleted beneath a failed write](a-rotten-version-beneath-a-failed-write.md) | fixed |
+| [The oracle misses why a failed put is disputed above one that was sent again](the-oracle-misses-a-dispute-above-a-resent-put.md) | fixed |
 | [The finale cannot remove a revived bucket that has been handed a late version](the-finale-leaves-a-late-version.md) | fixed |
 | [The simulated operator leaves flash that cannot be read](the-operator-leaves-unreadable-flash.md) | fixed |
 | [A removal of no bytes stays on flash](a-removal-of-no-bytes-stays-on-flash.md) | fixed |

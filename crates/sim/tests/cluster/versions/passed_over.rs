@@ -319,6 +319,36 @@ fn a_failed_put_is_not_handed_over_behind_the_back_of_the_one_member_that_has_th
     });
 }
 
+/// Nothing shows whether a claim came between the two births, and has been replaced by the second.
+#[test]
+fn after_a_rebuild_a_failed_put_of_the_null_version_is_disputed_above_one_that_was_sent_again() {
+    let counters = holds_once_enabled(async |stage| {
+        stage.set_mode(Versioning::Suspended).await;
+        let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+        let stall = stage.hold(READER, [A, B, C], "Commit");
+        let resent = stage.client(READER).put(KEY, 300);
+        stage.until_caught(&stall, 3).await?;
+        let (old, partial) = (version_at(&stage, A), stage.hold(WRITER, [B, C], "Commit"));
+        let failed = stage.client(WRITER).put(KEY, 200);
+        until("A has the put", || version_at(&stage, A) > old).await?;
+        stage.restart(WRITER);
+        assert!(failed.await.is_err());
+        drop(partial);
+        stage.fence().await;
+        stall.release();
+        resent.await.expect("it is sent again");
+        assert!(version_at(&stage, B).born_in() > version_at(&stage, A).born_in());
+        stage.machines().iter().for_each(|it| it.crash(Crash::Power));
+        stage.registry.restore(State::default());
+        drop(no_rounds);
+        stage.machines().iter().for_each(|it| it.start());
+        stage.order(REBUILD).await?;
+        stage.until_whole().await?;
+        stage.until_current(Err(Error::PossiblyStale)).await
+    });
+    assert!(counters.get(Excuse::DisputedFailedPut.counter()) > 0, "{counters}");
+}
+
 /// What `node` has flushed of `register`.
 fn flushed(stage: &Stage, node: NodeId, register: &Key) -> Option<Version> {
     Some(stage.machine(node).drives()[0].contents().autopsy().stat(register)?.version)
