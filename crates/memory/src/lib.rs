@@ -1,6 +1,6 @@
 //! The memory of the process: its allocator, and the size of its pages.
 //!
-//! Both spare a request misses in the processor's caches. `journal/the-packaged-build.md` has the gains.
+//! Both spare a request misses in the processor's caches. `journal/the-processor-on-24-nodes.md` has the gains.
 
 mod allocator;
 mod huge_pages;
