@@ -241,6 +241,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [A second reading of eased tests](a-second-reading-of-eased-tests.md) | One had hidden a bug, and several excuses are too wide. |
 | [Reading the checks that changed for 0.3.0](reading-the-checks-of-0-3-0.md) | No changed excuse was found to hide a loss, an older one hides a wrong answer, and three gaps that had only been read are real. |
 | [Reading the checks of the log on flash](reading-the-checks-of-the-flash-log.md) | No older check got weaker, and two new ones ask too little. A proof does not hold, and a hand-over erased too late. |
+| [Reading the checks that changed with the second site](reading-the-checks-of-the-second-site.md) | Six are weaker, and none was found to hide the loss of an acknowledged write. The proof about `accept-time` does not hold. |
 | [Trying to break the log on flash, events and lanes](trying-to-break-the-flash-log.md) | No loss or wrong answer in 263,000 requests. Events can wait for a dead node unseen. |
 | [Lulls between fences](lulls-between-fences.md) | After a run of changes that fence, the next waits for a quiet second. |
 | [A disk's silence outlasts controllers](silence-outlasts-controllers.md) | Every node counts it. |

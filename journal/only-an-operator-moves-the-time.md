@@ -99,7 +99,7 @@ A version gets a day's default retention in each of two runs, in a cluster that 
 2. The operator runs `accept-time`, and is right about the time in both.
 3. Run two is a single plain power cut, with right clocks throughout. The manual says that the command ends the lateness after that, and `an_outage_that_costs_the_registry_stops_no_put` demands it. So the lock ends in both.
 
-To be late in both is safe, so this is a proof only for designs in which the command does that job. Only the operator can know which run it was, and the command says so before it asks.
+To be late in both is safe, so this is a proof only for designs in which the command does that job, and [a third reader did not accept it](reading-the-checks-of-the-second-site.md#the-proof-about-accept-time). Only the operator can know which run it was, and the command says so before it asks.
 A cluster that began with its clocks behind is run one without the pause. Below feature level 4 no restart is noted, as a node cannot tell a rolling restart from an outage. And the span is lost with every `state_dir`.
 
 `cairn dev` accepts whatever the clocks show at each start, as its manual says. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before.

@@ -26,7 +26,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 |---|---|
 | [A disk hides a lost flush if its node crashes just after it opens](an-opening-hides-a-lost-flush.md) | fixed |
 | [A lock ends early if most machines were paused and one has counted on](paused-machines-end-a-lock.md) | fixed |
-| [An acknowledged put that was sent again looks failed, and its last copy is dropped](a-put-that-was-sent-again-looks-failed.md) | fixed |
+| [An acknowledged put that was sent again looks failed, and its last copy is dropped](a-put-that-was-sent-again-looks-failed.md) | **partly fixed** |
 | [Two clocks that stood still in an outage end locks and expire new objects](two-clocks-that-stood-still-end-a-lock.md) | fixed |
 | [A bucket that is removed after a false `trust-registry` takes its hidden objects along](a-bucket-removed-after-a-false-word.md) | fixed |
 | [An image that comes after `accept-survivors` loses objects if the floor rises during its hand-over](a-late-image-skips-objects.md) | fixed |

@@ -1,6 +1,6 @@
 # An acknowledged put that was sent again looks failed, and its last copy is dropped
 
-Kind: lost data. Status: fixed. Found by: the author of commit e32367a4, by reading, and staged by a second reader.
+Kind: lost data. Status: partly fixed. Found by: the author of commit e32367a4, by reading, and staged by a second reader.
 
 **How it showed.** In a bucket with no versions, a conditional put fences off a plain one that is under way. The plain one is sent again, and A and C acknowledge it. B misses it. C is wiped, and then
 A is restored to an image that has the put, or the registry is rebuilt. A drops the put, and only the conditional one is left. Nothing had replaced it, so this breaks P1.
@@ -50,4 +50,9 @@ The two scenes and the one search that show the need for the horizon had a sweep
 
 **Cost.** A conditional write has searched already, so only those who finish or hand over another's pay a round trip. If a voter has restarted, or knows of a higher put that it lacks, they need every member, and the request fails while one is away.
 
-**Limit.** By reading, a put whose only copy is unreadable during that search, and readable later, still gets the sign.
+## What is left
+
+Both were found by reading, and [a second reader](../reading-the-checks-of-the-second-site.md) agrees. Neither has a test.
+
+- A put whose only copy is unreadable during that search still gets the sign. If the fault passes before the put is made void, it can be read, and then dropped as above. A former disk that hands over the conditional write while the members have no quorum [displaces it](a-failed-put-comes-before-the-claim.md) even from all three. The search could have the bytes of such a put discarded before it passes over them.
+- Below feature level 4 neither fix applies, and a put from then keeps its false sign until the floor has passed it. Displacing spares such a put, unless the registry was rebuilt from a map older than the raise, or the put was born between the raise and its ratification.
