@@ -184,7 +184,11 @@ impl Store {
 
     /// Whether garbage collection runs and does not keep up. Small puts then get its room first.
     pub(super) fn is_throttling(&self) -> bool {
-        (self.gc.is_moving() || self.gc.is_reading())
+        // With flash, what it has emptied is free only after the next checkpoint.
+        let awaits_resets = self.medium.extents.open_flash > 0
+            && self.medium.extents.resetting > 0
+            && self.checkpoints.is_running();
+        (self.gc.is_moving() || self.gc.is_reading() || awaits_resets)
             && self.medium.extents.free_count() < self.watermarks().throttle
     }
 
