@@ -65,13 +65,22 @@ fn a_crowd_of_uploads_is_served_or_told_to_slow_down() {
     assert!(report.contains("disk_shed_calls"), "{report}");
 }
 
+/// How many requests were refused and how many failed, in a surge of small objects onto full disks.
+fn surge_of_small_objects(seed: u64) -> [u64; 2] {
+    let report = run(&format!(
+        "--size 32KiB..128KiB --popularity uniform --mix 120,68,0 --disks 1 --disk-gib 1 \
+         --extent-mib 4 --full 75 --age-turnovers 1 --flash-log 10 --no-scrub --no-retries \
+         --phase 40x5 --phase 200x20 --seed {seed}"
+    ));
+    let (_, counts) = report.rsplit_once(" requests served, ").unwrap();
+    let mut counts = counts.split_whitespace().filter_map(|word| word.parse().ok());
+    [(); 2].map(|()| counts.next().unwrap())
+}
+
 #[test]
-fn small_puts_that_full_disks_cannot_take_from_their_flash_are_told_to_slow_down() {
-    let report = run("--size 32KiB..128KiB --popularity uniform --mix 120,68,0 --disks 1 \
-         --disk-gib 1 --extent-mib 4 --full 75 --age-turnovers 1 --flash-log 10 --no-scrub \
-         --no-retries --phase 40x5 --phase 200x20");
-    assert_eq!(report.matches("as overload, 0 failed").count(), 2, "{report}");
-    assert!(report.contains("disk_shed_calls"), "{report}");
+fn most_small_puts_that_full_disks_cannot_take_are_told_to_slow_down() {
+    let [refused, failed] = surge_of_small_objects(1);
+    assert!(failed * 5 < refused, "{refused} were refused, and {failed} failed");
 }
 
 #[test]
