@@ -16,6 +16,7 @@ Then gather each machine's --out under one folder, and give that to machines_rep
 import argparse
 import contextlib
 import gzip
+import http.client
 import json
 import os
 import resource
@@ -80,6 +81,14 @@ def wait_until(what: str, condition: Callable[[], bool], seconds: float = 120) -
 
 def passes(host: str, check: str) -> bool:
     return fetch(host, ADMIN_PORT, f"/health/{check}") is not None
+
+
+def is_stopping(host: str) -> bool:
+    """A node that is starved is not ready either."""
+    with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPConnection(host, ADMIN_PORT, timeout=5)) as connection:
+        connection.request("GET", "/health/ready")
+        return b"stopping" in connection.getresponse().read()
+    return False
 
 
 class Machine:
@@ -189,7 +198,7 @@ class Machine:
 
     def admin(self, node: str, *words: str) -> None:
         config = f"--config={self.options.cluster}/nodes/{node}.toml"
-        subprocess.run(["cairn", "admin", config, *words], stdout=subprocess.DEVNULL, check=True)
+        subprocess.run(["cairn", "admin", config, *words], check=True)
 
     def give_up(self) -> None:
         self.sleep_until(self.options.give_up_at)
@@ -212,7 +221,7 @@ class Machine:
         self.sleep_until(10)
         if rack > 0:
             earlier = options.servers[rack - 1 :: options.racks]
-            wait_until("the rack before stops", lambda: not passes(earlier[0], "ready"), options.seconds)
+            wait_until("the rack before stops", lambda: is_stopping(earlier[0]), options.seconds)
             wait_until("the rack before is back", lambda: all(passes(it, "ready") for it in earlier))
         self.admin(self.name, "maintenance", self.name, "--for=30m")
         self.admin(self.name, "safe-to-stop", f"--zone=rack{rack}", "--etcd-stays", f"--wait={options.seconds}s")
