@@ -49,9 +49,28 @@ The old failures were 503s and failed listings. No run had a wrong answer. From 
 
 **It costs** a node 4 to 10 MiB more under steady load.
 
+## 12 and 48 nodes
+
+One run each of 13063706 and 4390e18b, at 20 requests a second for each node, with `--objects 3000`, in four and ten racks. The machine had a load of 55 to 140 on its 32 cores, so trust the counts. **No request failed in any of them.** Each cell is before, and after.
+
+| Event | Nodes | Seconds | Slowest, ms | Calls after, thousands | Packets, thousands | Deltas | Sent by etcd, MB | A node, MiB | etcd, MiB |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Steady load | 12 | 10 | 129, 62 | 11 | 57, 45 | 0, 0 | 0.1, 0.1 | 33, 42 | 46, 47 |
+| | 48 | 10 | 78, 191 | 61 | 291, 257 | 0, 0 | 0.5, 0.5 | 33, 41 | 62, 64 |
+| The rack is lost | 12 | 10 | 1,950, 565 | 12 | 73, 45 | 338, 16 | 1.1, 0.1 | 34, 42 | 47, 47 |
+| | 48 | 10 | 2,296, 694 | 61 | 389, 252 | 585, 20 | 10.8, 0.6 | 35, 42 | 69, 64 |
+| It stays away | 12 | 10 | 95, 110 | 10 | 44, 41 | 0, 0 | 0.1, 0.1 | 34, 42 | 50, 47 |
+| | 48 | 10 | 520, 145 | 58 | 252, 241 | 47, 0 | 0.9, 0.5 | 36, 43 | 70, 64 |
+| Given up, until whole | 12 | 2, **36** | 331, 49 | 83 | 108, 240 | 104, 230 | 3.4, 2.2 | 59, 51 | 51, 48 |
+| | 48 | 10, **26** | 1,732, 323 | 265 | 687, 1,022 | 333, 617 | 41, 18 | 87, 55 | 84, 69 |
+| It returns, until settled | 12 | 8, 8 | 206, 59 | 38 | 226, 78 | 392, 80 | 9.8, 1.3 | 84, 60 | 61, 54 |
+| | 48 | 16, 11 | 340, 147 | 126 | 930, 417 | 531, 331 | 99, 10 | 100, 61 | 102, 81 |
+
+**[Waves](what-a-change-of-the-map-costs.md) cost** a nearly empty cluster half a minute more with two copies, and the load of that time is in the counts.
+
 ## 1,000 nodes
 
 One run of a88c6306, with `--nodes 1000 --disks 1 --racks 10 --rate 0 --idle 70`. The first start took 18 s until whole and ready, with the nodes' cores 90% busy: 187,000 calls, and 674 MB from etcd.
 Over 70 idle seconds a node made 4.3 calls a second, and took 3.13 ms of processor a second and 22 MiB. etcd sent 43 MB, and its largest member took 373 MiB.
 
-**Not shown:** requests among 1,000 nodes, a rolling restart, the loss of etcd's leader, 12 and 48 nodes, real disks or a real network, and the peak rate. The rebuild moved only 10,000 objects of 4 KiB and the folders, so its time says nothing of full disks.
+**Not shown:** requests among 1,000 nodes, a rolling restart, the loss of etcd's leader, real disks, and [a real network at the peak rate](thirty-machines.md). The rebuild moved only 10,000 objects of 4 KiB and the folders, so its time says nothing of full disks.

@@ -30,6 +30,9 @@ A profile showed no hot spot. A node of 12 disks woke 150 times a second, and a 
 **So the target was missed here, narrowly.** About two fifths of the profile's named frames are the four calls a second to etcd: a node's report and the reading before it, the run, and the lease.
 They are how death, twins and restores are noticed, and were left alone.
 
+**Later** the thread that tends logs on flash was found to wake four times a second where there is no flash. It now wakes once, and three more chores nap.
+Among 48 nodes of one disk, in turns on a machine with a load of over 100, that took 4.75, 5.35 and 4.97 ms a second to 4.34, 4.63 and 4.55. A tenth less would bring [the 3.13 ms among 1,000](150-nodes-with-lanes.md#1000-nodes) under the target, but those were not run again.
+
 ## Failures are noticed as before, or a second later
 
 Only the full check makes a node ready or unready, and its rule has not changed. A spot check passes only if all three members are up, vote and answer within 0.25 s, and one's clock agrees. Anything else has the full check run at once.

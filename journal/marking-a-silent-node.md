@@ -25,7 +25,7 @@ Each write to a partition that could not be spared proposed it again, and read e
 
 The real runs are of `tools/lose_a_rack.py` on four shared cores, and "before" is commit 13063706, whose leak of watches adds to its bytes. The simulated "before" was taken by the tester of the elevator, on fuller and busier disks too.
 
-**A miss:** in that "after" run, with the machine at a load of 65, giving the rack up failed 55 of 3,946 requests. "Before" had a quieter machine, and failed none. The cause was not found, and the run was not repeated.
+**A miss:** in that "after" run, with the machine at a load of 65, giving the rack up failed 55 of 3,946 requests. "Before" had a quieter machine, and failed none. The cause was not found. Later builds, which start a rebuild in waves, failed no request in three such runs of 12 nodes, at loads of 55 to 230. Two of them also restarted three racks in turn.
 
 **It costs** a round on each disk of a node that stalls for 0.3 s, and none of them can answer alone until that ends. Nodes of one disk gain nothing.
 

@@ -1,21 +1,85 @@
 # Thirty machines, through a rack's loss and a rolling restart
 
+**The target is missed: on these machines 30 servers did not keep the latency limits, even with no fault.** Under load, the hosts withheld most of some machine's processors in nearly every run. So 150 were not borrowed, and 256,000 operations a second are still not shown on the present design.
+No answer was wrong, and every run with a fault has a linearizable record. Ten servers went through all three faults at the full rate with no failed request. Thirty did not.
+
 ## The question
 
-On one machine, [150 nodes lose a rack with no failed request](150-nodes-with-lanes.md), but at a hundredth of the peak rate, which is all that 32 cores can serve.
-At the peak a node takes about a core, so 30 nodes and their clients do not fit on one machine. Nor does one machine have a network whose packets go unanswered.
+It was written here before each fleet was borrowed. On one machine, [150 nodes lose a rack with no failed request](150-nodes-with-lanes.md), but at a hundredth of the peak rate.
+At the peak a node takes over a core, so 30 nodes and their clients do not fit on 32. Nor does one machine have a network whose packets go unanswered.
 
 **Do 30 servers in ten racks keep the latency limits at 1,707 operations a second each, through a rack's loss, its rebuild and a rolling restart, with a linearizable record?**
 
-The last try, in commit 7bd63bcb, answered nothing: the hosts were overcommitted, the limits were missed before any fault, and the clients' machines were not watched. So this goes in steps, each only if the one before holds:
+The last try, in commit 7bd63bcb, answered nothing: the limits were missed before any fault, and the clients' machines were not watched. So ten servers came first, with no fault; then thirty; and 150 only if those held.
 
-1. Ten servers, one in each rack, with no fault: at what rate do the limits hold? Each machine, the clients' too, records its stolen time, how late a short sleep ends, and how long a flush takes. The same ten then rehearse the faults.
-2. Thirty servers, for the question itself. A rack is then three machines, and few calls share a packet.
-3. One short run of 256,000 a second on 150.
+## Method
 
-Ten servers of four cores held the limits at that rate only while no host withheld more than about one of those cores. A server needs 2.4, the tunnels included. So the thirty get eight cores each, and ten of them are tried first.
+`tools/many_machines.py` ran four fleets of virtual machines, for 112 core-hours. The builds were optimized at link time, without a profile. **Every row is one run**, and processors differ between machines by up to a factor of two.
 
-That guess was wrong: one server of eight cores got 1.3 of them, for minutes on end. So the thirty have four cores again, and are the quietest of a third more machines, by the time that is stolen from a program that is not Cairn. The others are given back at once.
+A node had twelve files on one virtual disk, with real flushes: no hard disk, and no model of one. Traffic went through tunnels that use the machines' own cores, so objects were 4 KiB. The load was open, by Zipf's law, with no listings but those of one `cairn verify`.
+It went through `deploy/haproxy.cfg` on each client unless a row says "direct". Before the faults, 2,000 objects of 32 to 512 KiB were stored for each node. The rack that was cut off took a follower of etcd with it among thirty, and a member whose role was not noted among ten. No request was sent to that rack, so the others had a ninth more.
 
-Those thirty missed the limits with no fault, at every rate. Two runs at the full rate were lost to faults of the script, and the rolling restart outlasted its load. So one more fleet of that size answers what is left: **at the full rate, does any request fail through the faults, and is the record linearizable?**
-It has twelve clients for eight, and the day's cuts in processor time. It also tries disks in memory, which spare the hosts. 150 machines are not borrowed unless it holds the limits.
+Each machine recorded what does not depend on Cairn: the time stolen from it, how late a sleep of 5 ms ended, how long a flush took, and later the time to connect to another's kernel.
+*Stolen* below is the mean number of cores that the worst machine lost.
+
+## With no fault
+
+| Fleet | A second a server | | p99 of gets and puts, ms | Stolen | Failed |
+|---|--:|---|--:|--:|--:|
+| 10 servers of 4 cores, 4390e18b | 800 | Direct | 161/234 | 2.6 | 0 |
+| | 1,707 | Direct | 254/332 | 2.0 | 0 |
+| | 1,707 | | **29/45** | 1.1 | 0 |
+| | 1,707 | Direct | **39/65** | 0.9 | 0 |
+| 10 of 8 cores, 4390e18b | 1,707 | | 64/120 | 5.0 | 0 |
+| | 1,707 | `threads = 2` | 57/118 | 5.0 | 0 |
+| | 1,707 | That, and disks in memory | **48/74** | 4.2 | 0 |
+| 30 of 4 cores, 8 clients, 4390e18b | 1,707 | | 4,358/5,472 | 2.3 | 48,072 |
+| | 1,707 | | 2,851/2,933 | 2.1 | 0 |
+| | 850 | | 268/301 | 2.8 | 0 |
+| | 1,280 | | 33,554/34,079 | 2.6 | 23,547 |
+| | 1,707 | One client did not start | 293 to 553 for gets, by client | 2.2 | 94 |
+| 30 of 4 cores, 12 clients, 314050e7 | 1,707 | | 112/140 | 1.9 | 0 |
+| | 1,707 | Disks in memory | 122/161 | 2.1 | 0 |
+
+**The stolen time decides, and not the rate.** The same ten held the limits at 1,707 two minutes after they had missed them at 800. A server needs 2.3 to 2.7 cores at the full rate, of which the node takes 1.3 and the tunnel and kernel the rest. A starved one got about 1.3, and its kernel's round trips took 15 to 70 ms, against 2 to 5.
+
+**The clients mattered, as was suspected last time.** In the third fleet, the seconds of latency were of one or two starved clients, and the two large counts of failures were of one that ran out of ports. In its first two rows the other clients saw 146 to 231 ms for gets.
+In the last fleet's first row no server lost over 0.7 of a core, and the ten clients that were not starved saw 55 to 62 and 83 to 90 ms. That is the nearest that thirty came, and **it misses the limit for gets too**. A round trip then took over 4 ms, and the median get 20.
+
+## Faults
+
+| p99 of gets and puts in ms, and failed requests | 10 servers at 1,707 | 30 at 400 | 30 at 1,707 |
+|---|--:|--:|--:|
+| Build | 4390e18b | 4390e18b | 314050e7 |
+| Before | 50/105, 0 | 88/129, 0 | 99/150, 7 |
+| The first 5 s without the rack | 150/471, 0 | 76/167, 0 | 389/457, 815 |
+| It stays away | 96/229, 0 | 42/94, 0 | 481/203, 2,910 |
+| The first 15 s after it is given up | 338/1,655, 0 | 60/124, 0 | 1,090/1,524, 3,660 |
+| Then, until it returns | 71 to 102/132 to 179, 0 | 29 to 63/50 to 83, 0 | 1,155 to 1,630/995 to 1,180, 12,105 |
+| Its return | 60 to 144/85 to 173, 0 | 49/84, 0 | 178/244, 159 |
+| Whole after it was given up | 40 s | 20 s | Not in the 96 s left |
+| The slowest request | 5.9 s | 2.2 s | 11.8 s |
+| Stolen | 1.3 to 2.4 | 0.9 to 2.0 | 1.9 to 2.6 |
+| Operations in the linearizable record | 2.5 million | 1.6 million | 7.4 million |
+| **A rolling restart** by the runbook | All ten racks in 98 s | Two racks in the load's 125 s | None was allowed |
+| | 21 to 71/38 to 152, 0 | 54 to 59/109 to 112, 0 | 134/233, 40 |
+| Operations in its linearizable record | 2.0 million | 1.6 million | 8.4 million |
+
+**Thirty failed 0.27% of their requests at the full rate**, nearly all with `503 ServiceUnavailable`. One of the servers that stayed got 1.3 cores on average, and in the two runs its peers logged 113 times that they could not reach it. By arithmetic 2.2% of keys had one copy there and one in the lost rack.
+That would explain the failures, but they were not traced to keys. The 40, with no rack away, came while a second server was starved too.
+
+**One starved server holds up planned work.** At 400 a second, `safe-to-stop` took 25 s for one rack and 62 s for the next. At 1,707 it had refused the first rack for 73 s when a fault of the script spoilt the rest: it took the starved server's failed readiness for a restart, and put a second rack into maintenance. What it said was not kept.
+A run with detailed logs and a quicker build, at a seventh of the full rate, shows a likely reason. Each disk of such a server was marked as behind about every second, often in the middle of the round that was to clear it, and its rounds backed off to one in 2 s. [Each mark gets 4 s to go](whole-under-load.md).
+That was left as it is. Such a server lacks recent writes most of the time, and to stop a rack then would make it the second copy of some.
+
+## Wrong guesses
+
+- **That eight cores would leave room.** One such server got 1.3 of them for minutes on end, and with eight threads a node took 1.8 cores where it had taken 1.3.
+- **That quiet machines could be picked.** Each fleet of thirty was the quietest 41 or 45 of about 55, by 20 s of a small program. The servers lost at most 0.08 of a core then, and some lost over 2 within minutes.
+- **That the long puts after a rack is given up would show on one machine.** Ten nodes there, at 1,000 requests a second, had 39/64 ms, and no commit waited 250 ms. So it is open how much of the 1,655 ms was the starved server's.
+- Two more runs were lost to the script: clients that missed their start, and clients that did not wait for every node.
+
+## What would answer it
+
+Machines with cores of their own, and a network that does not run on them. On these, the largest part that Cairn controls is its share of 50,000 packets a second for each server, the tunnel's own included.
+And a node that is slow but not dead is still asked for its share of answers, and marked again and again: to shun it for longer was not tried.

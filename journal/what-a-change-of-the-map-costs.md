@@ -1,6 +1,6 @@
 # What a change of the map costs
 
-The review of commit 13063706 found work that grew with the whole cluster at each small change. Its figures are below, with its prototypes' gains. **What was built has been counted only in tests**: the machine was too busy for a fleet of real nodes that day.
+The review of commit 13063706 found work that grew with the whole cluster at each small change. Its figures are below, with its prototypes' gains. What was built was first counted only in tests. Real nodes came later: [through a rack's loss](150-nodes-with-lanes.md), and [with many buckets](#10000-buckets).
 
 | Cost | The review: before, and with its prototype | What was built | Counted in a test |
 |---|---|---|---|
@@ -10,6 +10,18 @@ The review of commit 13063706 found work that grew with the whole cluster at eac
 | A node saved its whole map at each change | A returning rack: 979 and 5 saves | The deltas have a file of their own | 2 whole saves in 200 changes |
 | A rack's moves all began at once | 512 requests failed among 150 nodes | Waves of a 64th of the partitions, a second apart | 1,000 moves in 4 waves |
 | Each move cost a pass over the index, and each page a read of etcd | 16,767 passes by 576 disks | Leftovers wait for each other, and 4,096 keys share a read | One pass for each disk, as 11 nodes become 12 |
+
+## 10,000 buckets
+
+`tools/lose_a_rack.py --nodes 12 --disks 12 --rate 200 --buckets 10000 --after 0`, one run each. The machine's load was about 55 for the new build and 220 for the old, so the processor times are the better guide. No request failed.
+
+| | 13063706 | 4390e18b |
+|---|--:|--:|
+| p99 of gets, ms: before, and with a revocation a second | 7, 578 | 16, 26 |
+| A node's processor time, ms a second: the same | 36, 311 | 55, 69 |
+| Making the buckets: a node's processor time, s | 89 | 8 |
+
+The new build was made without link-time optimization.
 
 ## Choices
 

@@ -99,6 +99,6 @@ Each is whole or nearly so, but had too few seeds. The commits are in the histor
 | Commit | What |
 |---|---|
 | 90e0f337, and the six before it | Three fixes of known issues: paused machines that end a lock, a wrong 304, and with versioning a failed put that covers a conditional one |
-| 91b40917 | Lanes as a choice in `create-bucket`, the console and `cairn import`; `status` names a folder that outgrows them |
+| 91b40917 | Lanes as a choice in `create-bucket`, the console and `cairn import`; `status` names a folder that outgrows them. It has since been taken. |
 | 7012dca3, 7c2e7c1d | Stricter checks of the feed, and of flash that goes back unseen |
 | 3933a379 | The scene of a full disk's rebuild, with the log on flash. It has never run to its end. |
