@@ -1,5 +1,6 @@
 //! The admin endpoint, and the commands that use it.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
@@ -156,6 +157,26 @@ fn an_operator_creates_a_grouped_bucket_and_sees_its_depth() {
     }
 }
 
+/// A key of `photos` on a disk that has most of its folder's lanes. One with only its share of them
+/// would be as full if the keys were not grouped.
+fn key_on_a_crowded_disk(cluster: &Cluster) -> String {
+    let client = AdminClient::of(&cluster.manifest, &cluster.manifest.nodes[0]);
+    let crowded = |folder| {
+        let mut lanes = BTreeMap::<String, BTreeSet<u64>>::new();
+        (0..48).map(|name| format!("ann{folder}/{name}")).find(|key| {
+            let path = format!("/v1/locate?bucket=photos&key={key}");
+            let text = client.text_with_token(&path).unwrap();
+            let place: serde_json::Value = serde_json::from_str(&text).unwrap();
+            place["replicas"].as_array().unwrap().iter().any(|replica| {
+                let held = lanes.entry(replica["disk"].to_string()).or_default();
+                held.insert(place["partition"].as_u64().unwrap());
+                held.len() > 8
+            })
+        })
+    };
+    (0..).find_map(crowded).unwrap()
+}
+
 #[test]
 fn status_names_the_folder_that_outgrows_its_lanes_and_no_other() {
     let cluster = Cluster::dev(&["--nodes", "4", "--disks", "2"]);
@@ -164,14 +185,17 @@ fn status_names_the_folder_that_outgrows_its_lanes_and_no_other() {
     let lanes = cluster.admin(&["locate", "photos", "ann/film", "--json"]).unwrap();
     let lanes = serde_json::from_str::<serde_json::Value>(&lanes).unwrap()["lanes"].clone();
     assert_eq!(lanes.as_array().unwrap().len(), 16);
+    cluster.wait_until_whole();
+    let large = key_on_a_crowded_disk(&cluster);
+    let words = format!(r#""{}/" in photos"#, large.split_once('/').unwrap().0);
     for (bucket, key, mib) in
-        [("plain", "cy/film", 40), ("photos", "bob/film", 4), ("photos", "ann/film", 60)]
+        [("plain", "cy/film", 40), ("photos", "bob/film", 4), ("photos", &large, 60)]
     {
         cluster.s3(1, bucket).put(key, &vec![7; mib << 20]).unwrap();
     }
     cluster.wait_for_status("only the large folder is named", |status| {
         let named = Vec::from_iter(status.warnings.iter().filter(|it| it.contains("its lanes")));
-        matches!(named[..], [only] if only.contains(r#""ann/" in photos"#))
+        matches!(named[..], [only] if only.contains(&words))
     });
 }
 
