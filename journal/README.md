@@ -125,7 +125,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [What a small request costs](cpu-per-request.md) | Fewer wake-ups and packets gained three tenths. Two of its changes to the store's lock were **later** [removed](threads-that-share-memory.md). |
 | [The time of a write](the-time-of-a-write.md) | Most of it is not in the device. Both changes that it kept were **later** removed: [receipts](keeping-the-last-copy.md), and [zeros ahead of the log](which-of-the-stores-tuning-pays.md). |
 | [Many small cuts](many-small-cuts.md) | A failure: they saved 2 to 5% on a busy machine, and nothing that showed on a quiet one. |
-| [The processor on 24 nodes](the-processor-on-24-nodes.md) | Huge pages, a shelf before the allocator and calls that their callers write gained a sixth, not the half that was wanted. The build by profile crashes rustc. Long gets take half the time. |
+| [The processor on 24 nodes](the-processor-on-24-nodes.md) | Huge pages, a shelf before the allocator (left out) and calls that their callers write gained a sixth, not the half that was wanted. The build by profile crashes rustc. Long gets take half the time. |
 | [Large objects on flash](large-objects-on-flash.md) | The device is the limit. Objects are cached as they are put, and batches are built in huge pages. |
 | [Hard disks](hard-disks.md) | An elevator, commits in turns, and a cache that weighs size reached 142 operations a second. For disks that are not nearly empty, that figure was [**overturned**](a-drives-mechanics.md). |
 | [Choosing a disk](choosing-a-disk.md) | A read goes to the replica with the shortest wait. Its figures for full disks were [**overturned**](a-drives-mechanics.md), and two of its rules for them [deleted](which-of-the-stores-tuning-pays.md). |

@@ -29,7 +29,7 @@ I had expected the features since 13063706 to have cost something, but that buil
 - **Huge pages** gained less than the review's 8%, and take 29 MiB a node. A node with a small cache does without, so that 150 of them still fit on one machine. The p99 did not rise, [as it once had](many-small-cuts.md#the-allocator) on a busy machine.
 - **The delete** gained no processor time, as under load the note of its date mostly shares a flush anyway. It stays because an idle disk now flushes once for it and not twice.
 - **The caller's own writes** had [lost before](many-small-cuts.md#who-writes-a-call), on saturated nodes of one thread, when up to three calls could be out. Now only one may be. Packets did not rise here. Such nodes were not timed again.
-- **The shelf** had been left out for its `unsafe`. It now has a crate and tests of its own, and holds half as much as the one that this table timed.
+- **The shelf** had been left out for its `unsafe`, and **is left out again**; commit 5248d110 has it, with tests. An allocator of our own puts every byte of every object at the mercy of 130 new lines, and two equal builds differ by about as much as it gains. All later figures of this page were taken with it, so expect 3 to 6% less for a core.
 
 ## What is left
 

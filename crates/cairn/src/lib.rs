@@ -8,6 +8,7 @@ mod config;
 mod daemon;
 mod dev;
 mod founding;
+mod huge_pages;
 mod log_queue;
 mod manifest;
 mod nap;

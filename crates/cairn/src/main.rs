@@ -7,7 +7,7 @@ use clap::Parser;
 /// Buffers are mostly freed by another thread than the one that made them, which costs the
 /// system's allocator a lock.
 #[global_allocator]
-static ALLOCATOR: cairn_memory::Allocator = cairn_memory::Allocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
     cairn::Cli::parse().run().unwrap_or_else(|error| {

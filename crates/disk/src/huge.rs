@@ -80,8 +80,8 @@ impl Region {
         Some(Loan { region: self, units })
     }
 
-    /// Huge pages are off for the whole process of a node with little memory, since a heap of them
-    /// would treble that. A page that is huge at its first touch stays so.
+    /// The allocator turns huge pages off for the whole process, since a heap of them would treble
+    /// an idle node's memory. A page that is huge at its first touch stays so.
     fn fault_in(&self, offset: usize) {
         let were_off = transparent_huge_pages_are_disabled().unwrap_or(false);
         let _else_small_pages_do = disable_transparent_huge_pages(false);

@@ -11,15 +11,17 @@ const PAGE_BYTES: usize = 2 << 20;
 /// Since Linux 6.1. Only glibc's part of `libc` has it.
 const MADV_COLLAPSE: i32 = 25;
 
-/// A heap of huge pages is some 30 MiB larger, which is worth it only beside a cache of this size.
+/// A heap of huge pages is some 50 MiB larger, which is worth it only beside a cache of this size.
 const LEAST_CACHE_BYTES: u64 = 128 << 20;
 
-/// Does so if the node has a cache that is large enough. Call it before much has been allocated,
-/// since that stays in small pages.
-pub fn adopt_huge_pages_beside(cache_bytes: u64) {
-    if cache_bytes < LEAST_CACHE_BYTES {
-        return;
+/// Call it before any other thread allocates much: what has been touched stays in small pages.
+pub fn adopt_if_worthwhile(cache_bytes: u64) {
+    if cache_bytes >= LEAST_CACHE_BYTES {
+        adopt();
     }
+}
+
+fn adopt() {
     // The allocator has turned them off for the whole process.
     if rustix::thread::disable_transparent_huge_pages(false).is_err() {
         return;
@@ -27,7 +29,7 @@ pub fn adopt_huge_pages_beside(cache_bytes: u64) {
     // It then advises the memory that it maps later, and gives back only whole huge pages.
     mimalloc::option_set(mimalloc::sys::mi_option_allow_thp, 2);
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-    let (heap, code) = (maps.as_ptr().addr(), (whole_pages_around as *const ()).addr());
+    let (heap, code) = (maps.as_ptr().addr(), (adopt as *const ()).addr());
     for (address, advice) in
         [(heap, libc::MADV_HUGEPAGE), (code, libc::MADV_HUGEPAGE), (code, MADV_COLLAPSE)]
     {
