@@ -20,7 +20,7 @@ A listing by prefix asks every disk of a Cairn, so two for each put would not sc
 
 `transfer/src/mirror/model.rs` runs the real loop on two stores in memory, with senders that race and die, failed puts that show late, deletes by id and expiry. It has no lock that refuses a delete, and no listing in pages.
 
-It makes 10,000 runs with deletes by id and expiry, and 10,000 without. None fails. With one change each, before a quarter of the runs got a store that merges markers:
+It makes 10,000 runs with deletes by id and expiry, and 10,000 without. None fails. Ten times as many found two more races with stores that merge markers, which are mended. One of those 200,000, seed 92338, still fails with no death: an old version's first copy lands on top after its key has expired. With one change each, before a quarter of the runs got a store that merges markers:
 
 | Change | Runs of 20,000 that fail |
 |---|--:|
@@ -33,7 +33,7 @@ It makes 10,000 runs with deletes by id and expiry, and 10,000 without. None fai
 The last two were not in my first design:
 
 - I had a sender leave newer versions to their own senders, so that a busy key lets it end. But a marker that it removes may have come to stand for a newer one. It now starts afresh after a removal.
-- A marker that expires with all beneath it must stay at the second site, or a deleted photo would come back there. A slow sender can still uncover the key just as it expires. It now covers that again, unless it dies too. That happened in 6 of 20,000 runs, where a day is as short as a request. So the model demands this only of runs with no death. Of 100,000 runs, 4 beyond the test's own 10,000 still fail so with no death, and I have not found how. It is among [the limits](../docs/second-site.md#what-s3-cannot-promise).
+- A marker that expires with all beneath it must stay at the second site, or a deleted photo would come back there. A slow sender can still uncover the key just as it expires. It now covers that again, unless it dies too. That happened in 6 of 20,000 runs, where a day is as short as a request. So the model demands this only of runs with no death. It is among [the limits](../docs/second-site.md#what-s3-cannot-promise).
 
 **What it missed.** With seven writes a run, all senders ended. On real processes, senders that raced through 60 versions of one key had not ended after 30 s, as each kept spoiling the other's order. A sender now checks that it is still on top before each further append, and if not waits until the key is quiet.
 In the model, three senders of 60 versions then make at most 114 writes, and without it 172. It never showed them not to end.

@@ -8,7 +8,7 @@ None is lost, as the floor stands until the owner's seat is filled.
 A stand-in had only the notes in its memory, and never searched its index.
 The simulator demands every event only once all faults are lifted, so it cannot see a wait for a node that stays away.
 
-**Fix.** A stand-in that began to take notes less than two minutes before searches its index once. The test is `a_stand_in_that_has_only_just_started_finds_it_in_its_index`. The tester's own steps were not run again.
+**Fix.** A stand-in that began to take notes less than two minutes before searches its index once. The test is `a_stand_in_that_has_only_just_started_finds_it_in_its_index`. It was not run without the fix, and the tester's own steps were not run again.
 
 **Cost.** It repeats those partitions' events since the floor. To have every stand-in search would cost each disk a pass over its index whenever one node is away.
 

@@ -133,7 +133,10 @@ impl Progress {
         let top = versions.last().map(|it| it.rank.clone());
         let goal = self.goal.get_or_insert(top.unwrap_or_default());
 
-        let is_due = lacking.first().is_some_and(|it| it.rank <= *goal || !plan.is_only_behind);
+        // A marker's own sender may have found it idle, before this one's copy landed.
+        let is_due = lacking.first().is_some_and(|it| {
+            it.rank <= *goal || !plan.is_only_behind || (it.is_marker && self.has_appended)
+        });
         let hides_nothing =
             found.last() == Some(&Found::Marker) && lacking.iter().all(|it| it.is_marker);
         if is_due && (!hides_nothing || sites.makes_idle_markers().await?) {

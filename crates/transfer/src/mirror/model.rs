@@ -127,7 +127,6 @@ impl World {
         // Deletes by id do not travel.
         let is_newest = |it: &&Version| self.arrived.last().is_none_or(|last| *last <= it.rank);
         // A sender that uncovers a key, and dies as that expires, leaves no trace of the marker.
-        // Four seeds in 100,000, from 34,737 on, do the same with no death. See `journal/a-second-site.md`.
         let is_sure_to_be_hidden = self.is_expired && !self.has_had_a_death;
         if !(copies.map(|it| (it.found.clone(), &it.amendment, it.has_lock)))
             .eq(objects.map(|it| (found(it), &it.amendment, it.has_lock)))
@@ -174,8 +173,8 @@ impl Shared {
             let is_due = it.first.last().is_some_and(|it| it.is_marker) && ids(it) == judged;
             if is_due {
                 assert!(it.first.iter().all(|one| one.is_marker || it.has_copy(&one.rank)));
-                // Such a store has no marker for a copy that is on its way, and was deleted by its id.
-                let is_covered = !it.merges_markers || !it.second.is_empty();
+                // Any copy that is still on its way is then of an object that was deleted by its id.
+                let is_covered = !it.arrived.is_empty();
                 let is_newest = is_covered && it.arrived.last() < judged.last();
                 (it.first, it.hidden, it.is_expired) = (Vec::new(), Vec::new(), is_newest);
             }
