@@ -77,7 +77,7 @@ Only puts over 128 KiB were shed. Once gets kept a full disk busy, collection go
 | And a disk whose writers wait for room refuses, and a node that has had no answer asks too | 24 | |
 | And collection that writers wait for goes ahead of gets | **0** | Within the limits after 10 s |
 
-The load of `most_small_puts_that_full_disks_cannot_take_are_told_to_slow_down` had 2,605 failures before, and now has 0 and 87 on two seeds. To refuse on low room alone would refuse every load that runs at full speed on a full disk.
+The load of `small_puts_that_full_disks_cannot_take_from_their_flash_are_told_to_slow_down` had 2,605 failures before, and now has 0 and 87 on two seeds. To refuse on low room alone would refuse every load that runs at full speed on a full disk.
 I tried to have such timeouts say `SlowDown`. But a commit that has been sent may have taken effect, and so must not.
 
 **What is left.** Disks of 1 GiB that move 12 bytes for each one put still time out 0 to 53 puts in such a surge, where one run had 233. And when `archive` jumps from 200 to 600, 4 to 9 puts time out, down from 25.

@@ -428,6 +428,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [One full disk refuses puts while the cluster is 85% full](one-full-disk-refuses-puts.md) | fixed |
 | [`safe-to-stop` lets two of etcd's three members go](safe-to-stop-lets-two-members-of-etcd-go.md) | fixed |
 | [`settle-disputes` asks for no room](settling-disputes-overfills-disks.md) | fixed |
+| [Small puts time out in a surge onto full hard disks](small-puts-time-out-on-full-hard-disks.md) | **partly fixed** |
 | [Slow downloads make idle hard disks shed other large gets](slow-downloads-make-hard-disks-shed.md) | fixed |
 | [The flash cache does not serve objects whose parts are not multiples of 64 KiB](the-flash-cache-misses-odd-parts.md) | fixed |
 | [`cairn_warnings` omits the warnings about a power cut](the-metric-omits-warnings-of-a-cold-start.md) | fixed |

@@ -65,22 +65,25 @@ fn a_crowd_of_uploads_is_served_or_told_to_slow_down() {
     assert!(report.contains("disk_shed_calls"), "{report}");
 }
 
-/// How many requests were refused and how many failed, in a surge of small objects onto full disks.
-fn surge_of_small_objects(seed: u64) -> [u64; 2] {
+fn expect_no_failure_in_a_surge_of_small_objects(seed: u64) {
     let report = run(&format!(
         "--size 32KiB..128KiB --popularity uniform --mix 120,68,0 --disks 1 --disk-gib 1 \
          --extent-mib 4 --full 75 --age-turnovers 1 --flash-log 10 --no-scrub --no-retries \
          --phase 40x5 --phase 200x20 --seed {seed}"
     ));
-    let (_, counts) = report.rsplit_once(" requests served, ").unwrap();
-    let mut counts = counts.split_whitespace().filter_map(|word| word.parse().ok());
-    [(); 2].map(|()| counts.next().unwrap())
+    assert_eq!(report.matches("as overload, 0 failed").count(), 2, "some timed out: {report}");
+    assert!(report.contains("disk_shed_calls"), "{report}");
 }
 
 #[test]
-fn most_small_puts_that_full_disks_cannot_take_are_told_to_slow_down() {
-    let [refused, failed] = surge_of_small_objects(1);
-    assert!(failed * 5 < refused, "{refused} were refused, and {failed} failed");
+fn small_puts_that_full_disks_cannot_take_from_their_flash_are_told_to_slow_down() {
+    expect_no_failure_in_a_surge_of_small_objects(1);
+}
+
+#[test]
+#[should_panic(expected = "some timed out")]
+fn known_issue_a_steep_surge_onto_full_hard_disks_times_out_some_puts() {
+    (2..=6).for_each(expect_no_failure_in_a_surge_of_small_objects);
 }
 
 #[test]
