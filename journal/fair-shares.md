@@ -25,6 +25,7 @@ Lanternfold's main application is always the heaviest key, and a monitor is alwa
 - **Plain additive increase** left 6% of the light key's requests slow, in a model of one queue: each probe for more overshoots. Creeping by 0.2% a period near the last such rate gave 1.7%, and by 0.1% under 1%.
 - **Letting the usual rate fade during any overload** held the regular key too, while the flood's backlog drained. It now fades only while there is no share.
 - **On a machine at three times its cores,** requests were slow whatever the load, and the share fell until the flood had 42 requests a second of its 1,160. The floor had been set while the flood made only puts. The floor of two requests under way came from that.
+- **Every byte on a connection was charged to its last key.** A tester of limits found that the discarded body of a refused put added to the debt, so writers that tried again locked their key out. Only a request that has had its turn pays now.
 
 ## Figures
 

@@ -1,5 +1,6 @@
 """The audit trail, admin tokens, limits, `top` and `trace`."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -161,6 +162,20 @@ class OnCall(BucketTest):  # type: ignore[misc]
         self.read("key")
         command("set-limit", id=key.id)
         key.s3.head_object(**self.at("key"))
+
+    def test_puts_that_are_refused_do_not_add_to_a_keys_debt(self):
+        key = Key(WRITE, self.bucket)
+        command("set-limit", id=key.id, bytes="100KiB")
+        url = key.client(config=Config(signature_version="s3v4")).generate_presigned_url("put_object", self.at("key"))
+        statuses = []
+
+        def put():
+            with contextlib.suppress(OSError):
+                statuses.append(Request("PUT", url, bytes(MIB)).send().status)
+
+        put()
+        at_once([put] * 200)
+        self.wait_for("a put after the refusals", lambda: put() or (503 in statuses and statuses[-1] == 200))
 
     def test_a_limit_on_requests_refuses_a_crowd_and_a_forger_uses_up_none_of_it(self):
         key = Key(READ, self.bucket)

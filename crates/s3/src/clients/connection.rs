@@ -42,8 +42,11 @@ pub struct Connection {
     /// Its whole address and its version of TLS, once it is open.
     pub(super) opened: OnceLock<(IpAddr, Option<f64>)>,
     key: Mutex<Option<Arc<AccessKey>>>,
-    /// That of `key`, which pays for all that moves.
+    /// That of `key`.
     account: Mutex<Option<Arc<Account>>>,
+    /// Whether the last request had its turn. A key pays for no other: its refusals would lock it out,
+    /// and on a balancer's connection so could a stranger's.
+    is_paying: AtomicBool,
     unpaid_bytes: AtomicU64,
     received_us: AtomicU64,
     head: Mutex<Share>,
@@ -80,6 +83,7 @@ impl Connection {
             opened: OnceLock::new(),
             key: Mutex::default(),
             account: Mutex::default(),
+            is_paying: false.into(),
             unpaid_bytes: 0.into(),
             received_us: 0.into(),
             body_bytes: 0.into(),
@@ -126,24 +130,30 @@ impl Connection {
         // Every thread would otherwise write to the key's count of references.
         if known.as_ref().map(Arc::as_ptr) != key.map(Arc::as_ptr) {
             *known = key.cloned();
-            self.pay();
             *self.account.lock() = None;
         }
     }
 
     /// When the request that was just let in may begin. Those that have no key share one account.
     pub(crate) fn take_turn(&self, traffic: &Traffic, limit: Limit) -> Turn {
-        self.pay();
         let now = cairn_traffic::now();
         let open = || traffic.account(self.key.lock().as_ref().map_or("", |it| &it.id), now);
-        self.account.lock().get_or_insert_with(open).take_turn(limit, now)
+        let turn = self.account.lock().get_or_insert_with(open).take_turn(limit, now);
+        self.is_paying.store(!matches!(turn, Turn::Refused(_)), Relaxed);
+        turn
     }
 
     fn pay(&self) {
-        let bytes = self.unpaid_bytes.swap(0, Relaxed);
-        if let Some(account) = self.account.lock().as_ref().filter(|_| bytes > 0) {
-            account.moved(bytes, cairn_traffic::now());
+        if self.is_paying.load(Relaxed)
+            && let Some(account) = &*self.account.lock()
+        {
+            account.moved(self.unpaid_bytes.swap(0, Relaxed), cairn_traffic::now());
         }
+    }
+
+    fn stop_paying(&self) {
+        self.pay();
+        self.is_paying.store(false, Relaxed);
     }
 
     /// When the last byte of a body came, by [`cairn_traffic::now`].
@@ -176,6 +186,9 @@ impl Connection {
 
     /// Notes that the present request has its answer.
     pub(crate) fn answered(&self) {
+        if !self.is_paying.load(Relaxed) {
+            self.unpaid_bytes.store(0, Relaxed);
+        }
         self.await_head();
         self.restart_clock();
     }
@@ -187,15 +200,18 @@ impl Connection {
     }
 
     pub(super) fn received(&self, bytes: usize) {
-        self.moved(bytes);
-        match self.is_admitted.load(Relaxed) {
-            true => self.received_us.store(cairn_traffic::now().as_micros() as u64, Relaxed),
-            false => self.grow_head(bytes as u64),
+        if self.is_admitted.load(Relaxed) {
+            self.received_us.store(cairn_traffic::now().as_micros() as u64, Relaxed);
+        } else {
+            self.stop_paying();
+            self.grow_head(bytes as u64);
         }
+        self.moved(bytes);
     }
 
     /// Notes that the present request's head has come whole, with so many headers.
     pub(crate) fn parsed(&self, headers: usize) {
+        self.stop_paying();
         if headers > FREE_HEADERS {
             self.grow_head(headers as u64 * HEADER_BYTES);
         }
