@@ -64,7 +64,7 @@ The floors are up to 20 minutes late, which no user who polls would believe. So 
 
 MinIO, of January 2025, was tried by hand with the same tests, and taught two things:
 
-- It makes no marker on an absent key or on another marker. Such a key waited for ever. A node now tries a store once, and then leaves those markers out.
+- It makes no marker on an absent key or on another marker. Such a key waited for ever. A node now tries a store once, and then leaves those markers out. My first probe used a new key each time, and the fault test found its markers left behind after a lost answer. It now has one key, which each probe clears, and a Cairn is not probed by a write.
 - It refuses a part that lacks its upload's checksum, and hangs up before the refusal is read. So that too is tried once, with an empty part.
 
 Of 100 puts of 16 kB, one at a time, the copy could be read at a second `cairn dev` 223 ms after the put's answer at the median, and 434 ms at most. That is one run, on loopback, in an unoptimized build on a very busy machine.

@@ -222,6 +222,8 @@ class Sending(SiteTest):
     def test_a_store_that_makes_no_marker_which_hides_nothing_gets_all_else(self):
         def merge_markers(request):
             key = urlsplit(request.path).path.split("/", 2)[-1]
+            if "x-exact-key=unknown" in request.path:
+                return Answer(200, {}, b"<ListVersionsResult/>")
             if request.command == "DELETE" and "?" not in request.path and self.there(key)[-1:] in ([], [None]):
                 return Answer(204, {}, b"")
             return request.forward()

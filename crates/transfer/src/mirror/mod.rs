@@ -185,22 +185,9 @@ impl<S: Source> Sites for Key<'_, S> {
         self.mirror.transfer.destination.add_marker(self.key).await
     }
 
-    /// Tries two on a key that nobody has, and removes them again.
     async fn makes_idle_markers(&self) -> Result<bool> {
-        let try_it = || async {
-            let destination = &self.mirror.transfer.destination;
-            let (key, mut ids) =
-                (format!(".cairn-probe-{:032x}", rand::random::<u128>()), BTreeSet::new());
-            for _ in 0..2 {
-                let answer = destination.send(Request::new(Method::DELETE, &key)).await?;
-                ids.extend(Some(version_id(answer.headers())).filter(|it| it != NULL));
-            }
-            for id in &ids {
-                destination.send(Request::new(Method::DELETE, &key).version(Some(id))).await?;
-            }
-            Ok(ids.len() == 2)
-        };
-        self.mirror.makes_idle_markers.get_or_try_init(try_it).await.copied()
+        let ask = || makes_idle_markers(&self.mirror.transfer.destination);
+        self.mirror.makes_idle_markers.get_or_try_init(ask).await.copied()
     }
 
     async fn is_covered(&self, id: &str) -> Result<bool> {
@@ -236,6 +223,27 @@ impl<S: Source> Sites for Key<'_, S> {
             removed => removed.map(|_| true).map_err(if_gone),
         }
     }
+}
+
+/// A store that is no Cairn is tried with two, on a key that nobody has. All nodes use the same one, so
+/// each removes what an attempt that was cut short has left.
+async fn makes_idle_markers(bucket: &Bucket) -> Result<bool> {
+    const KEY: &str = ".cairn-probe-5f0c9b7e";
+    // Only Cairn knows this parameter, and so refuses this value.
+    let list = Request::new(Method::GET, "").query("versions", "").query("prefix", KEY);
+    match bucket.document(list.query("x-exact-key", "unknown")).await {
+        Err(error) if error.has_code("InvalidArgument") => return Ok(true),
+        listed => drop(listed?),
+    }
+    let mut ids = BTreeSet::new();
+    for _ in 0..2 {
+        let answer = bucket.send(Request::new(Method::DELETE, KEY)).await?;
+        ids.extend(Some(version_id(answer.headers())).filter(|it| it != NULL));
+    }
+    for marker in Listing::of_one(bucket, KEY).await?.iter().filter(|it| it.is_marker) {
+        bucket.send(Request::new(Method::DELETE, KEY).version(Some(&marker.id))).await?;
+    }
+    Ok(ids.len() == 2)
 }
 
 /// Another sender may have removed a copy since it was listed.
