@@ -18,7 +18,7 @@ use super::attempts::{Access, Attempts};
 use super::get::undisputed;
 use super::quorum_scan::{QuorumScan, lanes_in, lengthen, page_limit};
 use crate::key::{self, HEAD_BYTES, Kind, Parsed};
-use crate::message::{Folding, Scan, VersionScan};
+use crate::message::{Folding, Refusal, Scan, VersionScan};
 use crate::policy::Share;
 use crate::{Error, ListQuery, Listing, MAX_KEY_BYTES, ObjectInfo, Registers};
 
@@ -319,6 +319,8 @@ impl Registers {
         only_objects: bool,
     ) -> Result<QuorumScan, Error> {
         let mut attempts = Attempts::new(self, self.node.config.quorum_timeout);
+        // A scan whose repair a new epoch has cut short is taken once more, if there is time for that.
+        let mut retake_by = Some(self.node.now() + self.node.config.quorum_timeout / 4);
         loop {
             attempts.route(&scope.anchor, Access::Read).await?;
             let folding = scope.folding.clone().filter(|_| folds);
@@ -327,7 +329,13 @@ impl Registers {
             match QuorumScan::take(self, scope, (scan, only_objects), attempts.retries.deadline)
                 .await
             {
-                Ok(quorum_scan) => return Ok(quorum_scan),
+                Ok(quorum_scan) => {
+                    let is_early = retake_by.take().is_some_and(|it| self.node.now() < it);
+                    match quorum_scan.repair_cut_by.filter(|_| is_early).map(Refusal::Stale) {
+                        Some(stale) if attempts.retries.recover(stale).await.is_ok() => {}
+                        _ => return Ok(quorum_scan),
+                    }
+                }
                 Err(refusal) => attempts.retries.recover(refusal).await?,
             }
         }

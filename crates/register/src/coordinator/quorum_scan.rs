@@ -8,7 +8,7 @@ pub mod repair;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cairn_map::{Disk, DiskId, Map, Member, PartitionId, PartitionSet, Presence, REPLICAS};
+use cairn_map::{Disk, DiskId, Epoch, Map, Member, PartitionId, PartitionSet, Presence, REPLICAS};
 use cairn_store::{Key, Stat};
 use futures::future::{Either, Fuse, FusedFuture, select};
 use futures::{FutureExt, StreamExt};
@@ -37,6 +37,8 @@ pub struct QuorumScan {
     later: Vec<Pass>,
     /// What a disk has said of a key since its page, in the same epoch.
     repaired: BTreeMap<Key, (DiskId, Stat)>,
+    /// The new epoch that has kept many tombstones from being [repaired](repair) at once.
+    pub repair_cut_by: Option<Epoch>,
 }
 
 /// The pages that were asked for under one map.
@@ -112,8 +114,13 @@ impl QuorumScan {
             return Err(refusal);
         }
         let (mut map, mut left) = first.disturbed(node).await?;
-        let mut quorum_scan =
-            Self { first, disturbed: left.clone(), later: Vec::new(), repaired: BTreeMap::new() };
+        let mut quorum_scan = Self {
+            first,
+            disturbed: left.clone(),
+            later: Vec::new(),
+            repaired: BTreeMap::new(),
+            repair_cut_by: None,
+        };
         while !left.is_empty() {
             if quorum_scan.first.only.is_some() || node.now() >= deadline {
                 return Err(Refusal::Stale(map.epoch()));

@@ -11,12 +11,14 @@ use super::{QuorumScan, is_stale};
 use crate::Registers;
 use crate::coordinator::tally::version;
 use crate::counters::Event;
-use crate::message::{Op, Reply};
+use crate::message::{Op, Refusal, Reply};
 use crate::node::Tagged;
 use crate::route::Route;
 
 /// Enough to share a flush, and too few to crowd other requests out.
 const AT_ONCE: usize = 256;
+/// To read more keys than this singly takes longer than another scan.
+const WORTH_A_SCAN: usize = 16;
 
 impl QuorumScan {
     /// It ends at the first trouble, and leaves the remaining keys to be read singly.
@@ -31,8 +33,13 @@ impl QuorumScan {
             tracing::debug!(path = "tombstones-repaired-in-bulk");
             node.counters.add(Event::ReadRepair, pulls.len() as u64);
             let answers = node.call_all(pulls).collect::<Vec<_>>();
-            for (copy, answer) in node.env.runtime.within(node.config.behind_after, answers).await?
-            {
+            let answers = node.env.runtime.within(node.config.behind_after, answers).await?;
+            let mut fenced = answers.iter().filter_map(|(_, answer)| match answer {
+                Err(Refusal::Stale(epoch)) => Some(*epoch),
+                _ => None,
+            });
+            self.repair_cut_by = fenced.nth(WORTH_A_SCAN);
+            for (copy, answer) in answers {
                 let Ok(Reply::Stat(Some(stat))) = answer else { return None };
                 let (key, disk) = copy;
                 self.repaired.insert(key, (disk, stat));
