@@ -328,11 +328,15 @@ fn was_passed_over_unprovably(
     let is_version = |key: &Key| {
         key::Parsed::of(key).is_some_and(|it| matches!(it.kind, Kind::Object | Kind::Version))
     };
+    let has_versions = revisions.iter().any(|it| {
+        let bucket = key::bucket_of(register).and_then(|id| it.map.bucket(id));
+        bucket.is_some_and(|it| it.settings.versioning.has_versions())
+    });
     let is_claim = |(other, Stat { version: theirs, .. }): (&Key, &Stat)| {
         // A put that was sent again sorts lower, and may have replaced what such a claim wrote.
         let is_resent = theirs.step == 0 && *theirs < version && !theirs.is_same_write(version);
         is_version(other)
-            && (other != register || is_resent)
+            && (other != register || (is_resent && has_versions))
             && key::null_of(other) == key::null_of(register)
             && !matches!(key::version_id(other), VersionId::Own(it) if it.step == 0 && theirs.step == 0)
             && version.born_in() < theirs.born_in()

@@ -11,7 +11,7 @@ use std::time::Duration;
 use cairn_cluster::feed::{Record, Sent, decode_batch, is_spool};
 use cairn_cluster::key::{self, Kind, Parsed};
 use cairn_cluster::{ObjectInfo, Operation};
-use cairn_map::{DiskId, Epoch, FeedRule, Map, WriteKind};
+use cairn_map::{Disk, DiskId, Epoch, FeedRule, Map, WriteKind};
 use cairn_store::{Key, Stat, Version};
 
 use super::copies::Copies;
@@ -117,7 +117,7 @@ pub fn may_need_a_resync(world: &World) -> bool {
         _ => &[],
     }));
     let drive_of = |&&id: &&DiskId| {
-        let map = world.registry.last_map_where(|it| it.disk(id).is_some())?;
+        let map = world.registry.last_map_where(|it| it.disk(id).is_some_and(Disk::is_lost))?;
         Some(world.drive(map.seated(id)))
     };
     let declared = Vec::from_iter(declared.iter().filter_map(drive_of));

@@ -169,12 +169,26 @@ impl Destruction<'_> {
     }
 
     /// Whether it reached a second drive only after two had a write that `passes` it over, nobody has been
-    /// told of it, and a drive still has such a write to give in its place.
+    /// told of it, and a drive still has such a write to give in its place. Only a plain write is
+    /// displaced, and only at the fourth level while the members have no quorum.
     fn was_displaced(&self, copies: &Copies, passes: impl Fn(Version) -> bool) -> bool {
         let has_it = |state: &State| state.entry.is_some_and(|it| passes(it.version));
-        copies.second_flush(self.entry.version).is_some_and(|spread| {
-            copies.0.iter().filter(|it| it.until(spread).iter().any(has_it)).count() >= 2
-        }) && copies.0.iter().any(|it| has_it(&it.at(self.at)))
+        let gathers = |map: &Map| {
+            let members = key::partition(map, self.key).and_then(|id| map.members(id));
+            map.active_level() >= Level::FOURTH
+                && members.is_some_and(|it| !it.is_quorum(|it| it.votes))
+        };
+        let has_gathered_since = |spread| {
+            let revisions = self.world.registry.revisions();
+            let mut later = revisions.iter().filter(|it| (spread..=self.at).contains(&it.at));
+            gathers(&self.world.registry.map_at(spread)) || later.any(|it| gathers(&it.map))
+        };
+        self.entry.version.step == 0
+            && copies.second_flush(self.entry.version).is_some_and(|spread| {
+                copies.0.iter().filter(|it| it.until(spread).iter().any(has_it)).count() >= 2
+                    && has_gathered_since(spread)
+            })
+            && copies.0.iter().any(|it| has_it(&it.at(self.at)))
             && !self.world.history.had_named(self.key, self.entry, self.at)
     }
 
