@@ -43,6 +43,9 @@ The second row is one pair of runs on an overloaded machine, and the plain build
 | Before the log on flash, a9ee660b to 14b00258 | 22,130 | 40,482 | 14,983 | 4,781 | 1,848 | 1,626 | 1,565 | 1 of `cluster` and 1 of `lifecycle`, both the simulator's |
 | While the log on flash, lanes, new births and the feed came in, 2881271f to e8779ab8 | 15,925 | 22,390 | 16,427 | 3,014 | 1,525 | 1,247 | 1,323 | 10 of `cluster`, 7 biased, 6 of `store`, 3 of `swarm` |
 | With those mended, 72ad61b2 to bd64575e; the biased runs and some others with flash or a feed forced | 8,521 | 2,284 | 70,557 | 781 | | | | 1 biased, 3 of `store` |
+| With linked copies, 4390e18b to bda2089f | 44,552 | 40,215 | 49,712 | 7,847 | 2,135 | 2,330 | 2,756 | 1 of `cluster`, 1 biased |
+| With the stricter oracles and the second site, aa38b56d to a9b2d3ed; from here on, runs with flash or a feed forced count as biased | 26,799 | 34,521 | 31,826 | 5,291 | 2,272 | 1,649 | 1,857 | 1 of `upgrades` |
+| With the new rules for failed puts, bdcc05f9 to 6cd869ec | 25,129 | 29,811 | 35,099 | 2,436 | 2,307 | 2,342 | 704 | 1 of `cluster` |
 
 Of the first two in `cluster`, one was a loss: a beaten claim was finished in a doubt. The other was an error. In `lifecycle` the checker did not finish a history that is right.
 [The journal of bugs](bugs/README.md) has each. These counts are too small to show one in 400,000.
@@ -61,3 +64,17 @@ The rate in `cluster` went from 1 in 22,000 to 1 in 1,600 within an hour. Few ca
 
 Each change had passed some hundreds of fresh seeds first. That finds what fails once in a hundred, and CI refuses what fails once in 40,000. So a mechanism needs its hours in the hunt before the run that judges it.
 A stuck run was reported in four different words for one cause, since the finale names only the first trouble. Look at the last state of each drive before tracing.
+
+## What the longer hunt found
+
+The last three rows had four failures. Three were Cairn's, and none came from a change of those hours.
+
+| Cause | Whose |
+|---|---|
+| [A member regains its vote during a hand-over](bugs/a-vote-returns-in-a-hand-over.md) | Cairn's: a wrong answer |
+| [A rotten version beneath a failed write](bugs/a-rotten-version-beneath-a-failed-write.md), again | Cairn's: an error that never ends |
+| [Each lone read waits for silent deputies](bugs/each-lone-read-waits-for-silent-deputies.md) | Cairn's: an error |
+| [A dispute above a put that was sent again](bugs/the-oracle-misses-a-dispute-above-a-resent-put.md) | The oracle's |
+
+Two earlier cures of the simulator had hidden something. One hid [a hang of the store](bugs/rotten-labels-stop-the-emptying-of-flash.md), and one [a planted loss](bugs/the-oracle-misses-a-put-under-its-first-birth.md). Neither had come with a scene.
+Two failures in about 100,000 runs of `cluster` would refuse more than half of CI's runs. Both causes are mended, but each was new, so the rate that is left is not known to be lower.

@@ -6,11 +6,11 @@ A model that wrote none of the changes read every change of an existing test, sc
 
 | Change | What it could hide | What would restore it |
 |---|---|---|
-| 925b4503, `was_displaced` | It excuses a drop at any level, with a quorum, and of any kind of write. Cairn displaces only plain writes, at level 4, with no quorum. A 404 or a 412 names no version, so a failed write that was seen only by those counts as untold. Its drop then shows only if a later read falls in between. No acknowledged write is excused. | Demand those three conditions. |
+| 925b4503, `was_displaced` | It excuses a drop at any level, with a quorum, and of any kind of write. Cairn displaces only plain writes, at level 4, with no quorum. A 404 or a 412 names no version, so a failed write that was seen only by those counts as untold. Its drop then shows only if a later read falls in between. No acknowledged write is excused. | Demand those three conditions. **Done afterwards.** |
 | bdcc05f9, two scenes and one search of the horizon at level 3 | Its code is the same at every level, so its removal still shows. But at level 4 it covers [a put that is born anew](bugs/a-put-that-was-sent-again-looks-failed.md) after the tombstone that replaced it, and no test shows that need. A deleted value could come back. | A scene at level 4 with such a put, which fails without `Rule::Horizon`. |
 | bdcc05f9, the put that spreads from a new member | At level 4 a claim is still finished beside a put that is damaged. No scene has that. | Run it at level 4 too, without `Rule::FailedPutsBeforeEachBirth`. |
-| b77d8d35, a dispute above a put that was sent again | Only an error, and the argument holds. But it no longer takes a second version, so it excuses this dispute in a bucket with no versioning too. | Demand that the bucket has versions. |
-| 06b19fb5, the feed's count of lost drives | Stricter for one drive that dies and is declared lost. But all declarations used to count as one. Now two sound drives count as two, even if both orders were refused, and that turns off the checks for missed events and unsent objects. | Count a drive only if a map had it as lost. |
+| b77d8d35, a dispute above a put that was sent again | Only an error, and the argument holds. But it no longer takes a second version, so it excuses this dispute in a bucket with no versioning too. | Demand that the bucket has versions. **Done afterwards.** |
+| 06b19fb5, the feed's count of lost drives | Stricter for one drive that dies and is declared lost. But all declarations used to count as one. Now two sound drives count as two, even if both orders were refused, and that turns off the checks for missed events and unsent objects. | Count a drive only if a map had it as lost. **Done afterwards.** |
 | aca7161f, the finale accepts the time | Only uploads that expire late after an outage, in scenes with a long `upload_lifetime`. That lateness is by design. | Nothing. |
 
 ## Checks that are as strict

@@ -240,6 +240,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [With etcd down, a key whose put was abandoned takes no conditional write](an-abandoned-put-needs-etcd.md) | open |
 | [Conditional writes fail if one node dies during a drain or after a disk is added](a-node-dies-during-a-move.md) | open |
 | [A put that is refused for split clocks stops a delete by id](a-refused-put-stops-a-delete-by-id.md) | open |
+| [A seal makes a listing read each stale key singly](a-seal-cuts-a-listings-repair-short.md) | fixed |
 | [Each lone read waits for the same silent deputies](each-lone-read-waits-for-silent-deputies.md) | fixed |
 | [Flash is not emptied if its label has rotted too](rotten-labels-stop-the-emptying-of-flash.md) | fixed |
 | [rclone cannot upload a single file while etcd is down](a-repeated-create-bucket-needs-etcd.md) | open |
