@@ -521,3 +521,4 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Events wait for a dead owner, and nothing shows it](events-wait-for-a-dead-owner.md) | fixed |
 | [A crash leaves a spare on flash](a-crash-leaves-a-spare-on-flash.md) | fixed |
 | [The oracle misses a put under its first birth](the-oracle-misses-a-put-under-its-first-birth.md) | fixed |
+| [A slow copy uncovers an expired key at the second site](a-slow-copy-uncovers-an-expired-key.md) | **open** |

@@ -308,6 +308,12 @@ fn deletes_by_id_and_expiry_remove_no_copy_and_uncover_none() {
 }
 
 #[test]
+#[should_panic(expected = "in seed 92338")]
+fn known_issue_a_slow_copy_uncovers_an_expired_key_at_the_second_site() {
+    assert_eq!(run(92_338, Faults::All), None);
+}
+
+#[test]
 fn senders_that_race_through_a_long_history_write_little_of_it_twice() {
     const VERSIONS: u32 = 60;
     let writes = (0..100).map(|seed| {
