@@ -21,7 +21,8 @@ impl Map {
         if raised_at <= self.ratified { level } else { previous }
     }
 
-    /// When the level was last raised, if this map has seen that.
+    /// When the level was last raised, if it was. Once the fourth is in use, no write that was born in
+    /// this epoch or later has been handled under a lower one.
     pub fn level_raised_at(&self) -> crate::Epoch {
         self.level.raised_at
     }
@@ -50,8 +51,22 @@ impl Map {
     pub(crate) fn recall_level(&mut self, level: Level) {
         if level > self.level() {
             (self.level, self.fenced_at) = (LevelState::active(level), self.epoch);
+            self.date_fourth_level();
             self.date_all_withdrawals();
         }
+    }
+
+    /// The level has just come into use. Maps of the lower ones stay as earlier releases make them.
+    pub(crate) fn date_fourth_level(&mut self) {
+        if self.active_level() == Level::FOURTH && self.level() == Level::FOURTH {
+            self.level = LevelState { raised_at: self.epoch, ..LevelState::active(Level::FOURTH) };
+        }
+    }
+
+    /// Whether the cluster has come to the fourth level from a lower one, or has yet to.
+    pub(crate) fn began_below_fourth_level(&self) -> bool {
+        let LevelState { level, previous, raised_at } = self.level;
+        previous < Level::FOURTH || (level == Level::FOURTH && raised_at > crate::Epoch(0))
     }
 }
 
@@ -191,6 +206,32 @@ mod tests {
         assert_eq!(map.require_level(Level(3)), Ok(()));
         assert_eq!(map.apply(&[raise(2)]), Err(Refusal::Overtaken));
         assert_eq!(map.rebuilt(Epoch(0)).active_level(), Level(3));
+    }
+
+    #[test]
+    fn the_fourth_level_dates_from_its_ratification() {
+        let mut map = old_cluster();
+        map.apply(&[raise(4)]).unwrap();
+        let through = map.epoch();
+        map.apply(&[raise(4)]).unwrap();
+        map.apply(&[Change::Ratify { through }]).unwrap();
+        let ratified_in = map.epoch();
+        assert_eq!((map.active_level(), map.level_raised_at()), (Level::FOURTH, ratified_in));
+        map.apply(&[Change::Ratify { through: ratified_in }]).unwrap();
+        assert_eq!(map.level_raised_at(), ratified_in);
+        assert!(!map.refuses_unknown_hosts());
+    }
+
+    #[test]
+    fn a_map_from_before_the_raise_dates_the_fourth_level_from_its_recall() {
+        for (level, is_dated) in [(Level::THIRD, false), (Level::FOURTH, true)] {
+            let mut map = old_cluster().rebuilt(Epoch(100));
+            map.apply(&[Change::Recall(CatalogEntry::Level(level))]).unwrap();
+            let date = if is_dated { map.epoch() } else { Epoch(0) };
+            assert_eq!((map.active_level(), map.level_raised_at()), (level, date));
+            // The catalog says too whether the hosts had been listed.
+            assert!(!map.refuses_unknown_hosts());
+        }
     }
 
     #[test]

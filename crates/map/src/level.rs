@@ -57,6 +57,7 @@ pub(crate) struct LevelState {
     pub level: Level,
     /// What is in use until `raised_at` is ratified.
     pub previous: Level,
+    /// For the fourth level, this moves on to the epoch in which it came into use.
     pub raised_at: Epoch,
 }
 

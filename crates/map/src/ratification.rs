@@ -118,7 +118,11 @@ impl Map {
         if through < self.rebuilt_at {
             return Err(Refusal::Overtaken);
         }
+        let in_use = self.active_level();
         self.ratified = through;
+        if self.active_level() > in_use {
+            self.date_fourth_level();
+        }
         let later = self.probation.iter().filter(|(_, since)| **since > through);
         self.probation = later.map(|(&seat, &since)| (seat, since)).collect();
         Ok(())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::feed::WITHHELD;
 use crate::topic::CountedTerms;
-use crate::{CatalogEntry, Change, Epoch, Level, Map, NotRestored, Refusal, Terms, Topic};
+use crate::{CatalogEntry, Change, Epoch, Map, NotRestored, Refusal, Terms, Topic};
 
 impl Map {
     /// Those that are set for `topic`.
@@ -40,7 +40,7 @@ impl Map {
 
     /// Whether unknown hosts are refused. A cluster that was upgraded first has its own listed.
     pub fn refuses_unknown_hosts(&self) -> bool {
-        self.level.previous >= Level::FOURTH || self.terms(&Topic::HostsAreListed).is_some()
+        !self.began_below_fourth_level() || self.terms(&Topic::HostsAreListed).is_some()
     }
 
     pub(crate) fn set_terms(&mut self, topic: &Topic, text: &Arc<str>) -> Result<(), Refusal> {
@@ -167,7 +167,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{AccessKey, ClusterId, NodeId};
+    use crate::{AccessKey, ClusterId, Level, NodeId};
 
     fn founded() -> Map {
         let mut map = Map::new(ClusterId(1), (2, 3));
