@@ -46,13 +46,27 @@ A put with one copy could get the sign, be read afterwards, and then be dropped 
 **Fix.** From feature level 4, whoever commits a conditional write of the null version has searched in that epoch (`Proposer::commit_write`). If that finds a higher write, it is spread, and the commit is left out. The search passes over damaged copies, and does not wait for a disk that shows nothing.
 
 **Test.** `a_put_that_was_read_does_not_look_failed_for_a_dead_claim_beside_it`. The model now demands that no write which can be read bears the sign, and finds the bug without `Rule::FailedPutsBeforeEachBirth`.
-The two scenes and the one search that show the need for the horizon had a sweep commit a claim beside a failed delete. They now run as before that level, and so does a scene in which a put spreads after such a commit.
+The two scenes and the one search that show the need for the horizon had a sweep commit a claim beside a failed delete. They now run as before that level. Two more scenes show that need at level 4, with a put that is born anew beneath a failed delete. A scene in which a put spreads after such a commit runs at both levels, with no search.
 
 **Cost.** A conditional write has searched already, so only those who finish or hand over another's pay a round trip. If a voter has restarted, or knows of a higher put that it lacks, they need every member, and the request fails while one is away.
 
+## Which puts are from before level 4
+
+[Displacing](a-failed-put-comes-before-the-claim.md) spares a put that was born before `Map::level_raised_at`. [A second reader](../reading-the-checks-of-the-second-site.md#the-product) found that date too early in two ways.
+It was 0 after a rebuild from a map older than the raise. Otherwise it was the epoch of the raise, though both fixes wait for its ratification.
+
+**Fix.** Level 4 is dated from the epoch that ratifies or recalls it. Lower levels are dated as before, since nodes of earlier releases must get the same checksum.
+The map tells an upgraded cluster by that date, and no longer by its former level alone. So one whose level is recalled refuses unknown hosts only if its catalog says that they were listed.
+
+**Test.** `the_fourth_level_dates_from_its_ratification` and `a_map_from_before_the_raise_dates_the_fourth_level_from_its_recall`. The loss itself was not staged.
+
+**Cost.** More puts count as from before level 4, and are not displaced: all before such a rebuild, and those until a partition's first new epoch after the ratification.
+
 ## What is left
 
-Both were found by reading, and [a second reader](../reading-the-checks-of-the-second-site.md) agrees. Neither has a test.
+Both were found by reading, and have tests that are expected to fail.
 
-- A put whose only copy is unreadable during that search still gets the sign. If the fault passes before the put is made void, it can be read, and then dropped as above. A former disk that hands over the conditional write while the members have no quorum [displaces it](a-failed-put-comes-before-the-claim.md) even from all three. The search could have the bytes of such a put discarded before it passes over them.
-- Below feature level 4 neither fix applies, and a put from then keeps its false sign until the floor has passed it. Displacing spares such a put, unless the registry was rebuilt from a map older than the raise, or the put was born between the raise and its ratification.
+- A put whose only copy is unreadable during that search still gets the sign. If the fault passes before the put is made void, it can be read, and then dropped as above. A former disk that hands over the conditional write while the members have no quorum [displaces it](a-failed-put-comes-before-the-claim.md) even from all three. The search could refuse to pass over such a put until its bytes are discarded.
+  `known_issue_a_put_that_was_unreadable_beside_a_dead_claim_is_read_and_then_lost`
+- Below feature level 4 neither fix applies, and a put from then keeps its false sign until the floor has passed it. Displacing spares such a put, but its last copy can be dropped.
+  `known_issue_below_the_fourth_level_a_put_that_was_sent_again_is_lost`, `known_issue_below_the_fourth_level_a_put_that_was_read_beside_a_dead_claim_is_lost`

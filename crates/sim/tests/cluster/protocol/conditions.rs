@@ -2,7 +2,7 @@
 
 use cairn_bench::history::Condition;
 use cairn_cluster::{Error, Operation};
-use cairn_map::{Change, Epoch, NodeId, Rule};
+use cairn_map::{Change, Epoch, Level, NodeId, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{Scheduling, sleep};
 use cairn_sim::cluster::machinery::{Hold, Message, Timing, trace};
@@ -319,13 +319,10 @@ fn a_failed_put_on_one_member_and_a_joining_disk_may_be_passed_over_and_dropped(
 }
 
 /// A put that failed may take effect at any time. The copy that A dropped has no part in that.
-/// From the fourth level on, no claim is finished beside such a put.
+/// From the fourth level on, a claim is finished beside such a put only if the search passes over it.
 #[test]
 fn a_failed_put_that_was_passed_over_and_dropped_may_yet_spread_from_a_new_member() {
-    let at_level_3 = |layout: &mut cairn_sim::cluster::Layout| {
-        (layout.config.cache_bytes, layout.first_level) = (0, cairn_map::Level::THIRD);
-    };
-    holds_with(at_level_3, async |stage| {
+    let scene = async |stage: Stage| {
         stage.add_newcomer().await?;
         let (condition, leaver) = (stage.unchanged().await, stage.disk(A).id);
         let unspread = [B, C].map(|node| stage.hold_rounds(node));
@@ -355,7 +352,15 @@ fn a_failed_put_that_was_passed_over_and_dropped_may_yet_spread_from_a_new_membe
         let found = stage.client(READER).get(KEY).await.expect("all answer");
         assert!(found.is_some_and(|it| it.size_bytes == 200), "{found:?}");
         Ok(())
-    });
+    };
+    for (level, omit) in
+        [(Level::THIRD, None), (Level::FOURTH, Some(Rule::FailedPutsBeforeEachBirth))]
+    {
+        let with_no_search = move |layout: &mut Layout| {
+            (layout.config.cache_bytes, layout.first_level, layout.omit) = (0, level, omit);
+        };
+        holds_with(with_no_search, scene);
+    }
 }
 
 #[test]

@@ -3,8 +3,8 @@
 use cairn_cluster::Operation;
 use cairn_cluster::key::Kind;
 use cairn_disk::Image;
-use cairn_map::Rule;
 use cairn_map::registry::State;
+use cairn_map::{Level, Rule};
 use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::{Crash, Excuse, until};
@@ -12,7 +12,7 @@ use cairn_store::{Key, Version};
 
 use super::failed_puts::{back_up_folders, forget_every_map_since, put_conditionally};
 use super::*;
-use crate::hand_over::handing_over::version_at;
+use crate::hand_over::handing_over::{rot_for_a_while, version_at};
 use crate::oracle::excuses::undo;
 use crate::oracle::planted_faults::erase;
 
@@ -226,53 +226,90 @@ fn a_failed_put_stays_hidden_if_it_is_handed_over_before_the_only_copy_of_the_cl
 }
 
 /// A claim's coordinator dies, and a put then fails with one copy. The claim is finished in a later epoch
-/// while that copy is away, if it can be, and only then is the put read.
+/// while that copy is away or `is_unreadable`, if it can be, and only then is the put read.
+async fn read_a_put_beside_a_dead_claim(stage: Stage, is_unreadable: bool) -> Played {
+    let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+    let commit = format!("Commit {{ key: {:?}", stage.store_key(KEY)).leak();
+    let unsent = stage.hold(READER, [A, B, C], commit);
+    let claim = stage.client(READER).put_if(KEY, 300, stage.unchanged().await);
+    stage.until_caught(&unsent, 3).await?;
+    let (old, partial) = (version_at(&stage, A), stage.hold(WRITER, [B, C], "Commit"));
+    let put = stage.client(WRITER).put(KEY, 200);
+    until("A has the put", || version_at(&stage, A) > old).await?;
+    let away = stage.isolate(A);
+    [READER, WRITER].into_iter().for_each(|it| stage.restart(it));
+    assert!(claim.await.is_err() && put.await.is_err());
+    drop((unsent, partial));
+    until("the reader runs", || stage.machine(READER).host().is_some()).await?;
+    let (mut away, mut fault) = (Some(away), None);
+    if is_unreadable {
+        // A answers again, but does not get as far as making the put void.
+        fault = Some((rot_for_a_while(&stage, A, 100, 100).await, stage.hold(A, [B, C], "")));
+        away = None;
+    }
+    stage.fence().await;
+    let is_finished = || [B, C].iter().all(|&it| version_at(&stage, it) > old);
+    let finished = until("the claim is finished", is_finished);
+    futures::future::select(Box::pin(finished), Box::pin(sleep(ms(20_000)))).await;
+    drop(away);
+    if let Some((pass, unvoided)) = fault {
+        pass();
+        unvoided.release();
+    }
+    sleep(ms(500)).await;
+    let without_c = stage.cut(WRITER, [C]);
+    let read = stage.client(WRITER).get(KEY).await.expect("two members are well");
+    // On some seeds the conditional put comes out on top, and the other is never read.
+    if read.is_some_and(|it| it.size_bytes == 300) {
+        return Ok(());
+    }
+    assert_eq!(read.map(|it| it.size_bytes), Some(200));
+    let with = stage.snapshot(A);
+    stage.client(WRITER).put("another", 100).await.expect("two members are well");
+    stage.let_reports_pass().await;
+    stage.wipe(B);
+    stage.bring_back(A, with);
+    drop(without_c);
+    no_rounds.into_iter().for_each(|it| it.release());
+    sleep(ms(15_000)).await;
+    stage.operate(READER, Operation::AcceptSurvivors).await.ok();
+    stage.until_whole().await?;
+    match stage.current().await == Ok(read) {
+        true => Ok(()),
+        false => Err(Violation("a put that was read is lost, which is not linearizable".into())),
+    }
+}
+
 #[test]
 fn a_put_that_was_read_does_not_look_failed_for_a_dead_claim_beside_it() {
     holds_with_and_thanks_to(with_versions, Rule::FailedPutsBeforeEachBirth, async |stage| {
-        let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
-        let commit = format!("Commit {{ key: {:?}", stage.store_key(KEY)).leak();
-        let unsent = stage.hold(READER, [A, B, C], commit);
-        let claim = stage.client(READER).put_if(KEY, 300, stage.unchanged().await);
-        stage.until_caught(&unsent, 3).await?;
-        let (old, partial) = (version_at(&stage, A), stage.hold(WRITER, [B, C], "Commit"));
-        let put = stage.client(WRITER).put(KEY, 200);
-        until("A has the put", || version_at(&stage, A) > old).await?;
-        let away = stage.isolate(A);
-        [READER, WRITER].into_iter().for_each(|it| stage.restart(it));
-        assert!(claim.await.is_err() && put.await.is_err());
-        drop((unsent, partial));
-        until("the reader runs", || stage.machine(READER).host().is_some()).await?;
-        stage.fence().await;
-        let is_finished = || [B, C].iter().all(|&it| version_at(&stage, it) > old);
-        let finished = until("the claim is finished", is_finished);
-        futures::future::select(Box::pin(finished), Box::pin(sleep(ms(20_000)))).await;
-        drop(away);
-        sleep(ms(500)).await;
-        let without_c = stage.cut(WRITER, [C]);
-        let read = stage.client(WRITER).get(KEY).await.expect("two members are well");
-        // On some seeds the conditional put comes out on top, and the other is never read.
-        if read.is_some_and(|it| it.size_bytes == 300) {
-            return Ok(());
-        }
-        assert_eq!(read.map(|it| it.size_bytes), Some(200));
-        let with = stage.snapshot(A);
-        stage.client(WRITER).put("another", 100).await.expect("two members are well");
-        stage.let_reports_pass().await;
-        stage.wipe(B);
-        stage.bring_back(A, with);
-        drop(without_c);
-        no_rounds.into_iter().for_each(|it| it.release());
-        sleep(ms(15_000)).await;
-        stage.operate(READER, Operation::AcceptSurvivors).await.ok();
-        stage.until_whole().await?;
-        match stage.current().await == Ok(read) {
-            true => Ok(()),
-            false => {
-                Err(Violation("a put that was read is lost, which is not linearizable".into()))
-            }
-        }
+        read_a_put_beside_a_dead_claim(stage, false).await
     });
+}
+
+#[test]
+#[should_panic(expected = "all say: a put that was read is lost")]
+fn known_issue_a_put_that_was_unreadable_beside_a_dead_claim_is_read_and_then_lost() {
+    holds_with(with_versions, async |stage| read_a_put_beside_a_dead_claim(stage, true).await);
+}
+
+fn at_the_third_level(layout: &mut Layout) {
+    with_versions(layout);
+    layout.first_level = Level::THIRD;
+}
+
+#[test]
+#[should_panic(expected = "all say: a put that was read is lost")]
+fn known_issue_below_the_fourth_level_a_put_that_was_read_beside_a_dead_claim_is_lost() {
+    holds_with(at_the_third_level, async |stage| {
+        read_a_put_beside_a_dead_claim(stage, false).await
+    });
+}
+
+#[test]
+#[should_panic(expected = "all say: an acknowledged put is lost")]
+fn known_issue_below_the_fourth_level_a_put_that_was_sent_again_is_lost() {
+    holds_with(at_the_third_level, async |stage| keep_it_on_one_disk(stage, true, false).await);
 }
 
 #[test]
