@@ -115,6 +115,8 @@ Only the first three entries were measured with the present rules for safety, or
 | [Measuring full disks](measuring-full-disks.md) | Disks are held at a true 85%. The new layout keeps the limits at 142 with the write cache off, and at 120 with it on. 160 held at first, and missed in one later run of three. |
 | [The nearest long run](the-nearest-long-run.md) | Full hard disks hold 180 operations a second, and 240 with the log on flash. Copies rank last, and a crowd of uploads no longer times out. A node's death still misses the limits. |
 | [What the flash waited for](what-the-flash-waited-for.md) | In a rebuild the log spilled for want of a checkpoint, and only later of room. Behind a CDN, 85 is at the limit, and gets alone rule out 100. Small puts are now shed too. |
+| [The nearest long run](the-nearest-long-run.md) | Full hard disks hold 180 operations a second, and 240 with the log on flash. Copies rank last, and a crowd of uploads no longer times out. |
+| [A node's death at the peak](a-death-at-the-peak.md) | Copies and scrub yield while garbage collection is behind, and a dead node is marked in a third of the time. More nodes gain more than either |
 | [No cliff](no-cliff.md) | An overload of hard disks outlived its cause, as large requests timed out and came again. Each disk now sheds by itself. No change to the elevator reached 180. |
 | [Which tuning pays](which-tuning-pays.md) | The overload detector stays whole, and the throttle on copies loses its control loop. A rebuild on hard disks misses the latency limits. |
 | [A drive's mechanics](a-drives-mechanics.md) | With a realistic model, full disks keep the limits at 50 to 70 operations a second, and not at the target of 142. |
