@@ -13,7 +13,7 @@ const MIB: u64 = 1 << 20;
 
 #[tokio::test(start_paused = true)]
 async fn copies_slow_down_as_the_slack_shrinks_and_never_stop() {
-    for (slack_mib, seconds) in [(100_000, 0), (100, 10), (0, 400)] {
+    for (slack_mib, seconds) in [(100_000, 0), (100, 16), (0, 400)] {
         let (world, intake) = (World::new(), Intake::default());
         join_all((0..10).map(|_| intake.wait(&*world, 10 * MIB, || slack_mib * MIB))).await;
         assert_eq!(world.now().0.as_secs(), seconds);

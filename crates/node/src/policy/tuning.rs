@@ -186,7 +186,7 @@ pub const BACKLOG_COPY_BYTES_PER_SECOND: u64 = 14 << 20;
 pub const COPY_OVERHEAD_BYTES: u64 = 4096;
 /// A hard disk takes in new partitions at the rate that would use up its slack in so many seconds.
 /// With fewer, garbage collection comes to hurry and clients' large writes to wait.
-pub const INTAKE_SECONDS: u64 = 10;
+pub const INTAKE_SECONDS: u64 = 16;
 /// Copies that pass through a log on flash may fill it up to this backlog. They must yield well before
 /// puts are refused. That room counts so many times as slack, as flash is emptied all the time.
 pub const INTAKE_BACKLOG_PERCENT: u8 = 50;
