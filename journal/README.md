@@ -254,6 +254,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [What no node can see](what-no-node-can-see.md) | An early 200 declares a length, and a host that may name a bucket was refused. |
 | [Policies](policies.md) | A key's policy adds to its rights, and a restore keeps only each `Deny`. |
 | [Trying encryption and policies](trying-encryption-and-policies.md) | No wrong byte through kills, rotations and recoveries. Three gaps in policies were mended. |
+| [Trying links, tokens and the second site](trying-links-tokens-and-the-second-site.md) | No loss or wrong answer. A limit on bytes locked a key out, and a probe left a marker behind. |
 | [Known hosts](known-hosts.md) | The map lists the host names, and an upgrade refuses none until they are listed. |
 | [What the operator is told](what-the-operator-is-told.md) | One judgement feeds `status`, the metrics and the alerts. |
 | [What the first fixes cost](what-the-first-fixes-cost.md) | 2 to 3% of processor time. |
