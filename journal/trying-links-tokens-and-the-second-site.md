@@ -23,3 +23,5 @@ Smaller: the access log does not say which admin command was run, and a read-onl
 ## What was not tried
 
 An upgrade from an earlier release, TLS, fair shares under overload, a second site that is no Cairn, and serving from the second site. The runs did not count how many copies were links.
+
+Since then, a1cd01db has mended the first: the same writers got 23 puts through in 20 s. Since 526695f5 no Cairn is probed, and a probe elsewhere cleans up after a lost answer. `compare` still calls a marker that is planted under that prefix `misplaced`.
