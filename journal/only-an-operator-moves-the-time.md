@@ -107,7 +107,7 @@ A cluster that began with its clocks behind is run one without the pause. Below 
 ### Withholding the whole leap
 
 As that reader proposed, `TimeCount::accepting` was made to withhold all of the leap from every earlier date. The test above then passed, on the one seed that was run.
-But 18 of the other 50 scenes of outages, leaps and split clocks failed, as a lock or an upload outlasted an acceptance. It was not kept. By reading, it would cost this:
+But 18 of the other 50 scenes of outages, leaps and split clocks failed, as a lock or an upload outlasted an acceptance. It was not kept; commit a62d2361 has it. By reading, it would cost this:
 
 - After an outage of over 15 minutes, all that is stored expires late by that long, for good. So do its locks.
 - After the loss of every `state_dir`, or clocks that began in 1970, every object counts as written at the acceptance. A seven-year lock with a day to go lasts seven more years.

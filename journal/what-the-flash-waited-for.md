@@ -82,3 +82,5 @@ I tried to have such timeouts say `SlowDown`. But a commit that has been sent ma
 
 **What is left.** Disks of 1 GiB that move 12 bytes for each one put still time out 0 to 53 puts in such a surge, where one run had 233. And when `archive` jumps from 200 to 600, 4 to 9 puts time out, down from 25.
 Those are probably large ones that were let in before shedding began, and share the platter with the commits of the spilled log. Refusing small puts from a wait of 100 ms cured that, but tripled the refusals. None of this was tried without flash.
+
+Commit b12b0a2d has the trial of more room for long uploads, which was worse.
