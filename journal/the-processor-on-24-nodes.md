@@ -54,7 +54,7 @@ A compiler that crashes on some profiles may also miscompile on others, so such 
 The first get of a large object copied all of it into the cache, which took 20,000 page faults for 128 MiB. And a member fetched the body from the key's home, though it had it too. Only a body of over half the cache was read from
 the member's own disk, which is why 2 GiB was quicker. On flash, a body of over 8 MiB is now neither cached nor relayed to a member.
 
-A node that has no copy must still relay. Its stages hardly overlapped: the get took 200 ms, and little more processor time than that. It now asks for five windows ahead and not two, while memory is plentiful.
+A node that has no copy must still relay. Its stages hardly overlapped: the get took 200 ms, and little more processor time than that. I had it ask for five windows ahead and not two, while memory is plentiful. **That was taken out again,** as a test showed that its client was charged for only four in all; commit d068015d has it.
 And a connection wakes a second thread for each 512 KiB of long steps, since tokio leaves the other sockets unwatched while the thread that it woke is at work.
 
 | Four nodes, one client; ms in each round | Get 16 MiB | 128 MiB, the middle member | 128 MiB, relayed | Put 128 MiB |

@@ -29,8 +29,6 @@ use crate::{ByteRange, Config, Error, Instant, Node};
 const READ_AHEAD: usize = 2;
 /// The same from a disk that seeks, while memory is plentiful. It reads so many with one seek.
 const LONG_READ_AHEAD: usize = 9;
-/// And for a long body on flash, whose windows pass through several threads at once.
-const FLASH_READ_AHEAD: usize = 5;
 /// Memory for bodies is plentiful while less than one part in so many is in use.
 const PLENTY_SHARE: u64 = 4;
 /// A shorter body is not worth a change of source, which wastes what was read ahead.
@@ -155,23 +153,21 @@ impl Body {
             let bytes = most.min(self.unread.end - self.unread.start);
             self.node.admit_body(bytes)?;
             self.node.charge(self.share.insert(self.node.transfers.share()), bytes)?;
-            if self.source.as_ref().is_some_and(|source| source.seeks) {
-                self.read_further_ahead(LONG_READ_AHEAD);
-            }
+            self.reserve_long_runs();
         }
         Ok(())
     }
 
-    /// Asks for so many windows at a time, unless that memory might soon be missed.
-    fn read_further_ahead(&mut self, windows: usize) {
+    /// Reads further ahead from a hard disk, unless that memory might soon be missed.
+    fn reserve_long_runs(&mut self) {
         let (transfers, window_bytes) = (&self.node.transfers, self.node.config.window_bytes);
-        let most = (windows as u64 + 1) * window_bytes;
+        let most = (LONG_READ_AHEAD as u64 + 1) * window_bytes;
         if let (Some(source), Some(share)) = (&mut self.source, &mut self.share)
-            && source.most_flights < windows
+            && source.seeks
             && transfers.used() < transfers.limit() / PLENTY_SHARE
             && share.grow_to(most.min(self.unread.end - self.unread.start))
         {
-            source.most_flights = windows;
+            source.most_flights = LONG_READ_AHEAD;
         }
     }
 
@@ -297,9 +293,6 @@ impl Body {
             self.hold_elsewhere();
             if std::mem::take(&mut self.may_prefer_own_disk) {
                 self.prefer_own_disk().await;
-                if self.unread.end - self.unread.start > CACHED_BESIDE_FLASH_BYTES {
-                    self.read_further_ahead(FLASH_READ_AHEAD);
-                }
             }
         }
         let mut answer = self.await_source(self.node.config.min_hedge).await;

@@ -151,33 +151,19 @@ async fn a_member_reads_a_body_from_its_own_disk_unless_a_cache_could_hold_it() 
     }
 }
 
-/// Three disks, with room and caches for a body of 72 windows that counts as long.
-async fn stage_for_a_long_body() -> (Stage, bytes::Bytes) {
-    let config = Config { window_bytes: 128 << 10, cache_bytes: 64 << 20, ..Stage::config() };
-    let disks = [cairn_store::Geometry::new(64 << 20, None); 3];
-    (Stage::with_disks(&disks, vec![[1, 2, 3]], config).await, body(1, 9 << 20))
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_long_body_is_asked_for_five_windows_at_a_time() {
-    let (stage, bytes) = stage_for_a_long_body().await;
-    stage.put("k", &bytes).await.unwrap();
-    let source = stage.reader_of("k").await;
-    stage.obstruct(&[(source, "Read", Fate::Delayed(500 * HOP))]);
-    let get = tokio::time::timeout(8 * HOP, stage.get("k"));
-    assert!(get.await.is_err());
-    assert_eq!(stage.calls("Read").await.len(), 5);
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_long_body_on_flash_is_neither_relayed_to_a_member_nor_cached() {
-    let (stage, bytes) = stage_for_a_long_body().await;
+    let (window_bytes, cache_bytes) = (128 << 10, 64 << 20);
+    let config = Config { window_bytes, cache_bytes, ..Stage::config() };
+    let disks = [cairn_store::Geometry::new(64 << 20, None); 3];
+    let stage = Stage::with_disks(&disks, vec![[1, 2, 3]], config).await;
+    let bytes = body(1, 9 << 20);
     let (member, mut rest, mut got) = half_read(&stage, &bytes).await;
     got.extend(drain(&mut rest).await.unwrap());
     assert!(got == bytes);
     assert!(stage.calls("Read").await.len() <= 2, "node {member} has it too");
     assert!(stage.get("k").await.unwrap() == bytes);
-    assert!(stage.servers.iter().all(|it| it.node.cached_bytes() < 256 << 10));
+    assert!(stage.servers.iter().all(|it| it.node.cached_bytes() < 2 * window_bytes));
 }
 
 #[tokio::test(start_paused = true)]
