@@ -46,6 +46,8 @@ These rows are forked from one cluster, at 220 with the cache. None shed a put. 
 **So where a disk has time to spare, these changes gain nothing that shows above chance, and make a rebuild a fifth longer.** They pay where it has none. Going from eight nodes to twelve gained more than all of them.
 The long copies' shared rate was not measured alone.
 
+The pace was then lowered from a tenth of the slack a second to a sixteenth. At 190 and 70% full, on a seed that had collapsed, the first shed 590 requests, and the second none and ended in 83 s. At 74% neither shed any, and the second was slower.
+
 ## What did not help
 
 - **Letting copies yield to all other runs always,** and hurrying flash from a backlog of 28%. Emptying flash then took the turns of the platter's garbage collection, and a disk fell to 4 free extents, against 19.

@@ -92,6 +92,23 @@ Seven survivors each take 14% more gets and 14% more data, which Lanternfold's 1
 
 **A wrong guess.** I took the ageing to need minutes, and planned for few runs. It takes 40 to 90 s, and six runs of four clusters take half an hour.
 
+## Through a death among twelve
+
+Twelve nodes of one disk of 4 GiB, two clusters at a time, with [the changes to copies](a-death-at-the-peak.md). The node is given up after 30 s. Each run has new data. No answer was wrong. The earlier build was not run on twelve.
+
+The first runs were 74% full, and 80 to 81% after the rebuild. They had a pace of a tenth of the slack a second, seventeen marks for the dead node, and checkpoints that waited their turn.
+
+| A second a disk | The worst 30 s of each run | Puts shed | Rebuilt in, s | Disk in the rebuild | Processor |
+|---|--:|--:|--:|--:|--:|
+| 142, no flash | 44/97; 43/**115** | 0; 0 | 85; 86 | 382 + 301 + 270 | 329 |
+| 190, the log | 43/38; 40/**3,326**; 39/14 | 0; **56**; **4** | over 120; over 120; 100 | 354 + 275 + 298 | 444 |
+| 220, and the cache | 46/**1,876**; **55/126** | **64**; 0 | over 120; 92 | 310 + 230 + 356 | 581 |
+| 170, that and even | 43/11; 44/16 | 0; 0 | 111; 102 | 348 + 255 + 322 | 457 |
+| 70, even, 32 KiB to 1 MiB | Over 1% failed, twice | **1,467; 2,090** | about half in 120 | 455 + 308 + 212 | 246 |
+| 190, the log, **eight nodes** | **877/1,450** | **588** | three fifths in 120 | 362 + 272 + 310 | 453 |
+
+The miss without flash was in the first 30 s, which led to the quicker marks. The two of seconds were in the rebuild's last 30 s, when disks are fullest. Behind a CDN, gets miss already while the node is merely dead, at 52 ms, with the disks 96% busy.
+
 ## Work that is not in main
 
 Each is whole or nearly so, but had too few seeds. The commits are in the history, merged with none of their changes.
@@ -101,4 +118,3 @@ Each is whole or nearly so, but had too few seeds. The commits are in the histor
 | 90e0f337, and the six before it | Three fixes of known issues: paused machines that end a lock, a wrong 304, and with versioning a failed put that covers a conditional one |
 | 91b40917 | Lanes as a choice in `create-bucket`, the console and `cairn import`; `status` names a folder that outgrows them. It has since been taken. |
 | 7012dca3, 7c2e7c1d | Stricter checks of the feed, and of flash that goes back unseen |
-| 3933a379 | The scene of a full disk's rebuild, with the log on flash. It has never run to its end. |
