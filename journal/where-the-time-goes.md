@@ -109,6 +109,20 @@ The first runs were 74% full, and 80 to 81% after the rebuild. They had a pace o
 
 The miss without flash was in the first 30 s, which led to the quicker marks. The two of seconds were in the rebuild's last 30 s, when disks are fullest. Behind a CDN, gets miss already while the node is merely dead, at 52 ms, with the disks 96% busy.
 
+The last runs were 70% full, and 76 to 77% afterwards. They add the slower pace, the quicker marks, prompt checkpoints, and long bodies that stay out of the log. So the fill and the code changed together. **No request failed.**
+
+| A second a disk | The worst 30 s of each run | Rebuilt in, s | Half, 90% and all of the survivors done, median | Disk while dead | In the rebuild | Processor |
+|---|--:|--:|--:|--:|--:|--:|
+| 142, no flash | 48/**109**; 42/**142**; 40/95 | 80; 80; 73 | 63, 67, 79 | 344 + 243 + 237 | 383 + 293 + 266 | 306 |
+| 190, the log | 41/14; 45/19; 42/13 | 91; 138; 96 | 79, 91, 92 | 357 + 244 + 262 | 376 + 277 + 285 | 420 |
+| 220, and the cache | 40/19; 38/18; 38/15 | 93; 82; 82 | 67, 80, 81 | 296 + 190 + 298 | 322 + 231 + 333 | 501 |
+| 170, that and even | 45/11; 46/10; 45/11 | 110; 97; 89 | 77, 90, 94 | 365 + 234 + 301 | 369 + 257 + 319 | 431 |
+
+- **A rebuild takes one and a half to two times [its limit](a-death-at-the-peak.md#the-limit),** with the disks 89 to 95% busy. Puts over 1 MiB had a p99 of 0.35 to 1.03 s.
+- **The rows with flash were aged too little.** Free room was 9 to 12% and still falling when the node died, so garbage collection of the platter began only in the rebuild. It then stayed at 7 to 8%, for a minute after the end in most runs.
+- **Without flash, puts have 5 to 10 ms of margin.** The 109 was in the rebuild's first 30 s, in a run that the host delayed by 127 processor seconds, against 2 to 24 in the others. The 142 was in the first 30 s, so the quicker marks have not ended that miss. It was not traced.
+- **Steady traffic behind a CDN** ran beside these, on three disks of 6 GiB at 85%. Gets missed in both runs that ended: 51 and 52 ms at 70, and 58 and 60 at 85. Nothing failed and free room was steady. A third run broke while it was filled, for a reason that the report did not keep.
+
 ## Work that is not in main
 
 Each is whole or nearly so, but had too few seeds. The commits are in the history, merged with none of their changes.
