@@ -151,7 +151,7 @@ impl From<&Attributes> for ObjectLock {
     }
 }
 
-/// An object's attributes, without those that may change while its bytes stay: its tags, lock, pin and origin.
+/// An object's attributes, without those that may change while its bytes stay: its tags, lock, pin, origin and mark.
 pub fn lasting_attributes(attributes: Attributes) -> Attributes {
     let attributes = Attributes { tags_id: None, ..unpinned(attributes) };
     match ObjectLock::from(&attributes) == ObjectLock::default() {
@@ -220,7 +220,10 @@ mod tests {
         assert_eq!([plain, full].map(|it| ObjectExtension::of(&it.into())), [plain, full]);
         let [plain, full] =
             [plain, full].map(|it| Attributes { extension: it.into(), ..Default::default() });
-        assert_eq!(lasting_attributes(full), plain);
+        let unlocked = ObjectExtension::change(full, |it| it.lock = ObjectLock::default());
+        assert_eq!(ObjectExtension::change(unlocked, |it| it.origin = None), plain);
+        // A put that is sent again gains the mark, so that does not tell one value from another.
+        assert_eq!([plain, full].map(lasting_attributes), [Attributes::default(); 2]);
     }
 
     #[test]
