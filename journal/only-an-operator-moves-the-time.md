@@ -74,7 +74,7 @@ Withholding only the leaps that come while nodes run would spare the first test'
 |---|---|
 | Refuse the command after two outages | Not built. Default retentions would stay refused, unless an option overruled it, and that option would be the same word again. |
 | Move only the dating time | Not built. Everything would be late for good, new objects too. |
-| Withhold every leap from all that is older | Not built. It closes what is left below, and leaves the command nothing to do after a power cut. |
+| Withhold every leap from all that is older | [Tried later](#withholding-the-whole-leap). It closes what is left below, but ends no lateness after a power cut. |
 | **Withhold later leaps from what was written after an outage** | Chosen, as the second reader proposed. |
 
 A node that starts and hears no majority of running counts notes a `Restart`: the date, and how far the clocks were then ahead of the sure time. An acceptance turns what the clocks have gained since, if that is over 15 minutes, into a `Withheld` span of dates.
@@ -103,3 +103,14 @@ To be late in both is safe, so this is a proof only for designs in which the com
 A cluster that began with its clocks behind is run one without the pause. Below feature level 4 no restart is noted, as a node cannot tell a rolling restart from an outage. And the span is lost with every `state_dir`.
 
 `cairn dev` accepts whatever the clocks show at each start, as its manual says. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before.
+
+### Withholding the whole leap
+
+As that reader proposed, `TimeCount::accepting` was made to withhold all of the leap from every earlier date. The test above then passed, on the one seed that was run.
+But 18 of the other 50 scenes of outages, leaps and split clocks failed, as a lock or an upload outlasted an acceptance. It was not kept. By reading, it would cost this:
+
+- After an outage of over 15 minutes, all that is stored expires late by that long, for good. So do its locks.
+- After the loss of every `state_dir`, or clocks that began in 1970, every object counts as written at the acceptance. A seven-year lock with a day to go lasts seven more years.
+- That leap stays the longest, so each later acceptance of a leap starts those years again.
+
+So it needs the reader's second word, that no machine was paused. That was not built.
