@@ -70,14 +70,12 @@ impl TimeCount {
         self.restart.get_or_insert(Restart { since_ms, lag_ms });
     }
 
-    /// The count that follows this one when an operator accepts `time_ms`. A leap since the [`Restart`]
-    /// ages nothing that has been written since.
+    /// The count that follows this one when an operator accepts `time_ms`. The leap ages nothing that has
+    /// been written, as the machines may have been paused before that.
     #[must_use]
     pub fn accepting(self, time_ms: u64) -> Self {
-        let leap = self.restart.map(|Restart { since_ms, lag_ms }| {
-            let shown_ms = self.sure_ms.map_or(since_ms, |it| it.saturating_add(lag_ms));
-            Withheld { since_ms, until_ms: time_ms, by_ms: time_ms.saturating_sub(shown_ms) }
-        });
+        let by_ms = time_ms.saturating_sub(self.sure_ms.unwrap_or(0));
+        let leap = Some(Withheld { since_ms: 0, until_ms: time_ms, by_ms });
         let earlier = self.withheld.map(|it| Withheld { until_ms: it.until_ms.min(time_ms), ..it });
         let both = earlier.into_iter().chain(leap.filter(|it| it.by_ms > MAX_LEAD_MS));
         let withheld = both.reduce(|earlier, leap| Withheld {
