@@ -35,6 +35,9 @@ pub const HEADROOM_DECAY: u64 = 128;
 /// than this share of its spare extents.
 pub const BURST_BYTES: u64 = 1 << 30;
 pub const BURST_SHARE: u32 = 6;
+/// One that takes large bodies keeps at least this much, or this share, if its log is on flash.
+pub const UPLOAD_BURST_BYTES: u32 = 192 << 20;
+pub const UPLOAD_BURST_SHARE: u32 = 3;
 /// Large writes leave so many extents to small puts, which are most requests and few of the bytes.
 pub const THROTTLED_EXTENTS: u32 = 2;
 /// On a hard disk they also leave this share of its headroom, up to so much.

@@ -3,7 +3,7 @@
 use crate::Geometry;
 use crate::tuning::{
     BURST_BYTES, BURST_SHARE, HEADROOM_SHARE, THROTTLED_BYTES, THROTTLED_EXTENTS, THROTTLED_SHARE,
-    WATERMARK_SHARE,
+    UPLOAD_BURST_BYTES, UPLOAD_BURST_SHARE, WATERMARK_SHARE,
 };
 
 /// Counts of free extents at which the store changes what it does.
@@ -30,10 +30,21 @@ impl Watermarks {
     /// written faster than it can collect, so it keeps ahead. But most of the spare room is left to
     /// garbage, or every victim would be nearly full.
     pub(crate) fn for_hard_disk(geometry: &Geometry, min: u32, spare: u32) -> Self {
+        Self::with_headroom(geometry, min, spare, 0)
+    }
+
+    /// The same for one that takes large bodies, and moves little else as its log is on flash. If it is
+    /// small, a single upload could use up its headroom.
+    pub(crate) fn for_large_bodies(geometry: &Geometry, min: u32, spare: u32) -> Self {
+        Self::with_headroom(geometry, min, spare, UPLOAD_BURST_BYTES / geometry.extent_bytes)
+    }
+
+    fn with_headroom(geometry: &Geometry, min: u32, spare: u32, wanted: u32) -> Self {
         let low = min + Self::step(geometry).max(2);
         let burst = (BURST_BYTES / u64::from(geometry.extent_bytes)) as u32;
         let (throttle, usable) = (low + THROTTLED_EXTENTS + 1, spare.saturating_sub(low));
         let headroom = burst.clamp(usable / HEADROOM_SHARE, usable / BURST_SHARE);
+        let headroom = headroom.max(wanted.min(usable / UPLOAD_BURST_SHARE));
         // On a small disk, a few extents last small puts for less than a second.
         let sooner = (headroom / THROTTLED_SHARE).min(THROTTLED_BYTES / geometry.extent_bytes);
         Self { min, throttle: throttle + sooner, low, high: throttle + headroom }
@@ -64,6 +75,16 @@ mod tests {
         };
         assert_eq!([high(8 << 30, 190), high(8 << 30, 1_000)], [12 + 30, 12 + 128]);
         assert_eq!(high(16_000_000_000_000, 16_471), 474 + 2_000);
+    }
+
+    #[test]
+    fn only_a_small_disk_keeps_more_for_large_bodies() {
+        let more = |disk_bytes, spare| {
+            let geometry = Geometry::new(disk_bytes, None);
+            Watermarks::for_large_bodies(&geometry, 6, spare).high
+                - Watermarks::for_hard_disk(&geometry, 6, spare).high
+        };
+        assert_eq!([more(4 << 30, 129), more(8 << 30, 190), more(16 << 40, 16_471)], [25, 0, 0]);
     }
 
     #[test]

@@ -184,7 +184,11 @@ impl Store {
 
     /// Whether garbage collection runs and does not keep up. Small puts then get its room first.
     pub(super) fn is_throttling(&self) -> bool {
-        (self.gc.is_moving() || self.gc.is_reading())
+        // With flash, what it has emptied is free only after the next checkpoint.
+        let awaits_resets = self.medium.extents.open_flash > 0
+            && self.medium.extents.resetting > 0
+            && self.checkpoints.is_running();
+        (self.gc.is_moving() || self.gc.is_reading() || awaits_resets)
             && self.medium.extents.free_count() < self.watermarks().throttle
     }
 
@@ -194,6 +198,9 @@ impl Store {
         // Holes are left to later bodies, so collecting does not free them.
         let spare_bytes = self.spare_bytes().saturating_sub(self.medium.extents.pieces.hole_bytes);
         let marks = match self.seeks() {
+            true if self.has_taken_bodies && self.medium.extents.open_flash > 0 => {
+                Watermarks::for_large_bodies(geometry, min, extents_of(spare_bytes))
+            }
             true => Watermarks::for_hard_disk(geometry, min, extents_of(spare_bytes)),
             false => Watermarks::for_flash(geometry, min, extents_of(self.headroom.bytes)),
         };
