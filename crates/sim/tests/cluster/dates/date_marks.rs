@@ -21,12 +21,16 @@ use crate::stage::*;
 
 /// What a get finds, and judges its conditions by.
 async fn get(stage: &Stage, name: &str) -> Result<Attributes, Error> {
+    Ok(get_info(stage, name).await?.attributes)
+}
+
+async fn get_info(stage: &Stage, name: &str) -> Result<cairn_cluster::ObjectInfo, Error> {
     let (bucket, name) =
         (stage.map().buckets().next().cloned().expect("it has one"), name.to_owned());
     let get = async move |host: Arc<Host>| {
         host.coordinator().get(&bucket, &name, ByteRange::Nothing.into()).await.map(|it| it.info)
     };
-    Ok(stage.machine(READER).perform(get).await.expect("it runs")?.attributes)
+    stage.machine(READER).perform(get).await.expect("it runs")
 }
 
 /// A client that has the old object gets no 304 for the new one, whose date is true.
@@ -104,11 +108,17 @@ fn no_kind_of_write_passes_for_one_of_the_same_second() {
             }
         }
         assert!(shared > 0, "no two writes came in one second");
-        sleep(ms(2000)).await;
-        write(&stage, "put false", "put").await.expect("all are well");
-        let later = get(&stage, "put false").await.expect("it was put");
-        assert!(passes_for(&later, &later), "the mark is passed on");
-        Ok(())
+        // A put that meets a seal is sent again, and gets a mark of its own. The next must not inherit that.
+        for _ in 0..2 {
+            sleep(ms(2000)).await;
+            write(&stage, "put false", "put").await.expect("all are well");
+            let later = get_info(&stage, "put false").await.expect("it was put");
+            if later.version.born_in() == later.version.epoch {
+                assert!(passes_for(&later.attributes, &later.attributes), "the mark is passed on");
+                return Ok(());
+            }
+        }
+        panic!("two puts in a row were sent again")
     });
 }
 
