@@ -108,7 +108,7 @@ fn no_kind_of_write_passes_for_one_of_the_same_second() {
             }
         }
         assert!(shared > 0, "no two writes came in one second");
-        // A put that meets a seal is sent again, and gets a mark of its own. The next must not inherit that.
+        // A put that meets a new epoch is sent again, and gets a mark of its own. The next must not inherit it.
         for _ in 0..2 {
             sleep(ms(2000)).await;
             write(&stage, "put false", "put").await.expect("all are well");
