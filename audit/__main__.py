@@ -1,4 +1,4 @@
-"""An audit of Cairn's promises from outside: see docs/testing.md.
+"""An audit of Cairn's promises from outside: see audit/README.md.
 
     python3 audit target/debug/cairn [--short]
 

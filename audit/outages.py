@@ -69,7 +69,7 @@ def a_survivor_is_behind_in_two_partitions(rig, client, _seconds):
 
 
 def flip_a_bit_in_the_last_commit(rig, client, victims, also_killed=()):
-    """One bit on each disk: in a short body, a long one, the record, its echo and the frame in turn (see docs/disk-format.md)."""
+    """One bit on each disk: in a short body, a long one, the record, its echo and the frame in turn (see crates/store/FORMAT.md)."""
     last_keys = keys_on(rig, (A, B, C), [f"{BUCKET}/last-{n}-put" for n in range(300)])
     first_writes(rig)
     ids = rig.disk_ids(C)

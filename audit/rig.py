@@ -436,7 +436,7 @@ class Rig:
 
     @contextlib.contextmanager
     def misbehaving(self, disk, control):
-        """See "Injected faults" in docs/testing.md."""
+        """See "Injected faults" in crates/cairn/tests/README.md."""
         file = Path(f"{disk}.faults")
         file.write_text(json.dumps(control))
         self.recorder.event("bad-disk", disk=str(disk), control=control)

@@ -4,7 +4,7 @@
 
 Three requests read a key and then wrote it, with nothing to keep another write out. A copy of an object onto itself undid acknowledged deletes. Completing and
 aborting one upload both succeeded. A repeated completion could write over a later delete. The simulator had missed them: it made no copies, never repeated a
-completion, and did not ask whether an abort and a completion had both been acknowledged. [How it works now](../docs/protocol.md#conditional-writes).
+completion, and did not ask whether an abort and a completion had both been acknowledged. [How it works now](../crates/cluster/README.md#conditional-writes).
 
 ## Where the agreement lives
 

@@ -1,6 +1,6 @@
 # Corner cases of the protocol, at 0.1.0
 
-The manual had gained a sentence for each bug that was fixed. [docs/protocol.md](../docs/protocol.md) and [docs/healing.md](../docs/healing.md) now give the rules, and this entry keeps those
+The manual had gained a sentence for each bug that was fixed. [docs/protocol.md](../crates/cluster/README.md) and [docs/healing.md](../docs/healing.md) now give the rules, and this entry keeps those
 sentences as they stood at 0.1.0 (commit d2576b7), with the reasons in them. Later entries overturn some.
 
 ## Replication

@@ -342,7 +342,7 @@ P1 to P6, L and S each had checks. What the fourth and fifth checks left uncheck
 ## A seventh time
 
 The six checks above found no wrong answer in 8f6f3dc, which erased last copies and brought back deletes. A seventh checker, who wrote none of Cairn,
-started from the promises as they were asked for, and not from the limits that the documents had given themselves. [audit.md](../docs/testing.md#the-audit) describes
+started from the promises as they were asked for, and not from the limits that the documents had given themselves. [audit.md](../audit/README.md) describes
 the audit as it now is. The load on the machine was 35 to 200 on 32 cores.
 
 ### Why the audit had missed so much

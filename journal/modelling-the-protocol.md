@@ -1,7 +1,7 @@
 # Modelling the protocol
 
 A simulator samples, and the runs that break a replication protocol are twenty particular steps in a
-particular order. We wanted every order, at least for one key. [docs/model.md](../docs/testing.md#the-model-of-the-protocol) says what
+particular order. We wanted every order, at least for one key. [docs/model.md](../crates/spec/README.md) says what
 the model holds; this is how it got there and what it found. Times are for 8 threads on a machine whose
 load was between 30 and 160, so they are upper bounds.
 

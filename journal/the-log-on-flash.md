@@ -6,7 +6,7 @@ A full hard disk held 142 operations a second, and missed its limits when a node
 waited 70 ms on purpose to share one. Its prototype put the log in extents on flash and held 220 to 300. But it had no format and no recovery, its simulator missed one of two edges, and once
 its flash was full the log stayed on the platter and took the time that was to empty the flash.
 
-Until now flash took no part in an acknowledgement. [docs/store.md](../docs/store.md#the-log-on-flash) has the design as it is.
+Until now flash took no part in an acknowledgement. [docs/store.md](../crates/store/README.md#the-log-on-flash) has the design as it is.
 
 ## How it was measured
 

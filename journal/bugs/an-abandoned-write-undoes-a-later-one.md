@@ -41,7 +41,7 @@ delays its acknowledgement to send it with the answer. So a write is now acknowl
 - Two system calls and one bare TCP segment for each write, and an uncontended lock for each use of a socket. It was not timed.
 - A client that shuts down its sending side and then waits gets 503 for a write. A node cannot tell that from a close. Two functions in our own tests did so; no client that we test with does.
 - A copy or a completion whose client always gives up before it has its version now never happens. Before, it happened unseen. Such a client needs a longer timeout.
-- A put whose sender leaves during its reservation is a put that failed: until the key is written again or compared, its conditional writes and tags [need all three members](../../docs/protocol.md#conditional-writes).
+- A put whose sender leaves during its reservation is a put that failed: until the key is written again or compared, its conditional writes and tags [need all three members](../../crates/cluster/README.md#conditional-writes).
   A second tester showed that the first fix did that for every abandoned put. So a write also asks before it reserves (`a_put_whose_sender_has_left_already_does_not_make_tags_need_every_member`).
 - A removal of a bucket that is abandoned halfway leaves it closed, as a crash would, until the next write has waited and opened it.
 

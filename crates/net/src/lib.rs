@@ -7,7 +7,7 @@
 //! Each peer has one connection for each [`Lane`], made on first use and closed when idle. One
 //! task drives each end of it, and sends all that has queued up since its last turn in one write. Only
 //! a short call on a quiet connection is written by its caller.
-//! `docs/network.md` has the wire format and the limits.
+//! `crates/net/README.md` has the wire format and the limits.
 
 mod caller;
 mod client;

@@ -7,7 +7,7 @@
 //! CAIRN_REWRITE_SAMPLES=1 cargo test --workspace --lib --test old_formats samples
 //! ```
 //!
-//! `docs/upgrading.md` says which changes a release may make.
+//! `crates/samples/README.md` says which changes a release may make.
 
 mod inventor;
 
@@ -75,8 +75,8 @@ impl Samples {
         let differences = self.differences(&std::fs::read_to_string(&path).unwrap_or_default());
         assert!(
             differences.is_empty(),
-            "{path} differs:\n  {}\nIf docs/upgrading.md allows that, run\n  CAIRN_REWRITE_SAMPLES=1 \
-             cargo test --workspace --lib --test old_formats samples",
+            "{path} differs:\n  {}\nIf crates/samples/README.md allows that, run\n  \
+             CAIRN_REWRITE_SAMPLES=1 cargo test --workspace --lib --test old_formats samples",
             differences.join("\n  ")
         );
     }

@@ -9,7 +9,9 @@ use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 use regex::Regex;
 use walkdir::WalkDir;
 
-const MANUAL: [&str; 4] = ["README.md", "ARCHITECTURE.md", "CHANGELOG.md", "docs"];
+/// With the pages for maintainers, which lie beside the code.
+const MANUAL: [&str; 7] =
+    ["README.md", "ARCHITECTURE.md", "CHANGELOG.md", "docs", "crates", "audit", "tools"];
 
 #[test]
 fn every_link_in_the_manual_leads_to_a_file_and_a_heading() {
@@ -19,13 +21,14 @@ fn every_link_in_the_manual_leads_to_a_file_and_a_heading() {
 
 #[test]
 fn every_link_from_the_journal_to_the_manual_leads_somewhere() {
-    let broken = broken_links(&pages(&["journal"]), |link| link.contains("../docs/"));
+    let is_to_manual = |link: &str| MANUAL.iter().any(|it| link.contains(&format!("../{it}/")));
+    let broken = broken_links(&pages(&["journal"]), is_to_manual);
     assert!(broken.is_empty(), "{broken:#?}");
 }
 
 #[test]
 fn every_page_that_code_names_is_there() {
-    let page = Regex::new(r"\bdocs/[a-z0-9-]+\.md(#[a-z0-9_-]+)?").unwrap();
+    let page = Regex::new(r"\b(docs|crates|audit)/[\w/-]+\.md(#[a-z0-9_-]+)?").unwrap();
     let mut broken = Vec::new();
     for file in files(&["crates", "audit", "deploy", "tools"]) {
         let text = String::from_utf8_lossy(&fs::read(&file).unwrap()).into_owned();
@@ -55,7 +58,7 @@ fn every_source_file_that_the_architecture_names_has_the_functions_named_with_it
 
 #[test]
 fn the_page_on_the_protocol_names_every_message_and_every_change_to_the_map() {
-    let page = fs::read_to_string(repository().join("docs/protocol.md")).unwrap();
+    let page = fs::read_to_string(repository().join("crates/cluster/README.md")).unwrap();
     let sources = files(&["crates/wire/src/message", "crates/map/src/change.rs"]);
     let code = String::from_iter(sources.map(|file| fs::read_to_string(file).unwrap()));
     let variant = Regex::new(r"(?m)^    ([A-Z]\w+)").unwrap();

@@ -35,7 +35,10 @@ pub fn isolated(body: impl FnOnce()) {
         passed |= line.starts_with("test result: ok. 1 passed");
     }
     let status = child.wait().unwrap();
-    assert!(started, "fault tests need the right to make namespaces: see docs/testing.md");
+    assert!(
+        started,
+        "fault tests need the right to make namespaces: see crates/cairn/tests/README.md"
+    );
     assert!(passed, "the test failed in its namespace ({status}); its output is above");
 }
 

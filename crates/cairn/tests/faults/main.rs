@@ -1,7 +1,7 @@
 //! Faults on real processes, under load, with every answer held against the reference model.
 //!
-//! `docs/testing.md` says how they are judged. When one fails, the system is to be fixed, and
-//! not the test's limits, timing, workload or seed.
+//! `crates/cairn/tests/README.md` says how they are judged. When one fails, the system is to be
+//! fixed, and not the test's limits, timing, workload or seed.
 
 #![allow(clippy::unwrap_used, reason = "a failure here is a failed test")]
 

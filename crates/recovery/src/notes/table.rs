@@ -1,4 +1,4 @@
-//! Every kind of note. `docs/disk-format.md` lists them too.
+//! Every kind of note. `crates/store/FORMAT.md` lists them too.
 //!
 //! They are stored with `postcard`, so a field may not be moved or retyped, and an enum gains variants
 //! only at its end.

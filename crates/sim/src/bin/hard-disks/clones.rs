@@ -230,7 +230,7 @@ async fn read(store: &Handle, name: u64) -> Result<(), Error> {
     Ok(())
 }
 
-/// Gives each superblock of `image` the label of `own`, by the layout in `docs/disk-format.md`.
+/// Gives each superblock of `image` the label of `own`, by the layout in `crates/store/FORMAT.md`.
 fn relabel(mut image: Image, own: &Image, disk_bytes: u64) -> Image {
     const COPY_BYTES: u64 = 4096;
     const LABEL: std::ops::Range<usize> = 12..44;
