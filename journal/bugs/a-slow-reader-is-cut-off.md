@@ -8,7 +8,7 @@ boto3 read ten times a second, and got a reset at 4 KB/s. So it did at 16 KB/s, 
 
 ## Cause
 
-`s3/src/listener.rs` had the kernel drop a client that takes nothing for `stall_timeout_s`. A receiver opens its window only when a good part of its buffer is free, so until then a steady reader looks like one that has stopped.
+`port/src/listener.rs` had the kernel drop a client that takes nothing for `stall_timeout_s`. A receiver opens its window only when a good part of its buffer is free, so until then a steady reader looks like one that has stopped.
 
 ## Fix
 

@@ -12,7 +12,7 @@ asyncio sends `close_notify`, and holds its FIN back until that is answered. The
 
 ## Fix
 
-Whenever a write asks for its sender, the node also feeds what lies in the socket to TLS, and asks that whether the session has ended (`s3/src/clients/transport.rs`).
+Whenever a write asks for its sender, the node also feeds what lies in the socket to TLS, and asks that whether the session has ended (`port/src/clients/transport.rs`).
 If a further request lies in between, it looks at the last record in the socket without decrypting it. `deploy/nginx.conf` buffers requests.
 
 ## Elsewhere

@@ -13,7 +13,7 @@ After a refusal, HAProxy also goes on waiting for the body, and takes the next r
 
 ## Fix
 
-An empty body gets its `100 Continue` (`s3/src/listener.rs`). hyper has no way to send one, so the socket sends it with its next flush.
+An empty body gets its `100 Continue` (`port/src/listener.rs`). hyper has no way to send one, so the socket sends it with its next flush.
 `deploy/haproxy.cfg` closes the client's connection after a refusal of a request with `Expect`, and the manual asks that of every balancer. [Why the node does not](../what-a-client-is-told.md).
 
 ## Elsewhere

@@ -26,7 +26,7 @@ Requests that each held their XML and waited for more could block each other unt
 ListBuckets and GetBucketCors are still charged only once made. They are made in one step, so a thread holds one at a time.
 
 Attacked: staged honest listings beside a slow download and a slow upload. As first built, 64 listings at once, even of nothing, had the download closed for memory that they never used, and 256 got some `SlowDown`.
-Now such work takes turns within half of the memory for bodies (`s3/src/clients/work.rs`), and 1,000 at once were all served with no transfer cut off. The footprints were only read, and are still estimates.
+Now such work takes turns within half of the memory for bodies (`port/src/clients/work.rs`), and 1,000 at once were all served with no transfer cut off. The footprints were only read, and are still estimates.
 The cap on searches for parts has no test.
 
 ## Test

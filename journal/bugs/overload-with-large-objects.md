@@ -19,7 +19,7 @@ With objects of just over 1 MiB, puts fell to about 2 a second of 55. Up to 29% 
 
 ## Fix
 
-- While memory is short, a get finds out its size and is charged before it reads (`s3/src/clients/charge.rs`). [Now every get is](a-flood-of-downloads-overshoots.md).
+- While memory is short, a get finds out its size and is charged before it reads (`port/src/clients/charge.rs`). [Now every get is](a-flood-of-downloads-overshoots.md).
 - A request that moves a whole window counts as three. A get is taken to be as large as the last few. Puts and gets count as long from the same size on.
 - A write of over 128 KiB is judged again just before its body is sent (`Node::admit_commit`). It gets `SlowDown` if the queue of commits is at its limit, or if it needs a disk that has just refused a call.
 - A disk that gets through 16 MiB of large writes in a second has not stalled.

@@ -12,7 +12,7 @@ A connection's account was kept beneath TLS. tokio-rustls reads on until the soc
 
 ## Fix
 
-The account is kept above TLS (`s3/src/clients/socket.rs`). The handshake counts as a head, and a flush that has to wait counts as waiting.
+The account is kept above TLS (`port/src/clients/socket.rs`). The handshake counts as a head, and a flush that has to wait counts as waiting.
 
 ## Elsewhere
 

@@ -3,9 +3,8 @@
 use std::net::IpAddr;
 use std::time::Duration;
 
+use cairn_port::Limits;
 use serde::{Deserialize, Serialize};
-
-use crate::Limits;
 
 /// What an open connection takes, whatever it does.
 const CONNECTION_BYTES: u64 = 24 * 1024;

@@ -2,7 +2,7 @@
 //!
 //! A request goes one way:
 //!
-//! 1. `listener` accepts the connection, `clients` accounts for what it holds, and `frontend` names
+//! 1. `cairn_port` accepts the connection and accounts for what it holds, and `frontend` names
 //!    and counts each request on it.
 //! 2. `guard` checks the signature and the key's rights, refuses what S3 would do and Cairn would
 //!    not, and drops what asks for nothing.
@@ -18,7 +18,6 @@
 mod access_log;
 mod acl;
 mod checksum;
-mod clients;
 mod config;
 mod cors;
 mod description;
@@ -29,7 +28,6 @@ mod frontend;
 mod guard;
 mod keep_alive;
 mod lifecycle;
-mod listener;
 mod metadata;
 mod metrics;
 mod object_lock;
@@ -49,13 +47,11 @@ mod visit;
 mod xml_answer;
 
 pub use access_log::AccessLog;
-pub use clients::{Clients, Connection, Limits};
 pub use config::{Config, ConfigError};
 pub use description::{ObjectDescription, PutBack};
 pub use guard::{
     Hosts, MAX_SKEW_S, check_key_policy, has_lost_an_allow, host_to_list, key_policy, publicity,
 };
-pub use listener::{GRACE, Handler, Listener};
 pub use metadata::plain_metadata;
 pub use operations::{TARGET_ARN, is_hidden_bucket, is_valid_bucket_name};
 pub use operations::{decode_tags, is_kept_private};

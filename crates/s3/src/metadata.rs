@@ -48,9 +48,6 @@ const MAX_TOTAL_BYTES: usize = 8 * 1024;
 /// What a copy says of its original does not count, up to this length.
 const MAX_ORIGIN_BYTES: usize = 80;
 
-/// How many headers a request may have. Those limits leave room for some 630 entries, each a header.
-pub const MAX_HEADERS: usize = 768;
-
 /// What is around the Base64 of an encoded word.
 const WORD_START: &str = "=?UTF-8?B?";
 const WORD_END: &str = "?=";

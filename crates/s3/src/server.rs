@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use cairn_cluster::Coordinator;
+use cairn_port::{Clients, Connection, Handler, Limits, Listener};
 use cairn_traffic::Traffic;
 use futures::FutureExt;
 use hyper::body::Incoming;
@@ -15,7 +16,7 @@ use prometheus_client::registry::Registry;
 use crate::encryption::Keys;
 use crate::frontend::Frontend;
 use crate::metrics::Metrics;
-use crate::{AccessLog, Clients, Config, Connection, Handler, Hosts, Limits, Listener};
+use crate::{AccessLog, Config, Hosts};
 
 /// Serves S3 for one node.
 pub struct Server {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cairn_map::{Map, Topic};
+use cairn_port::Connection;
 use cairn_traffic::{Hindrance, LONGEST_WAIT, Limit, Turn};
 use http_body_util::BodyExt;
 use hyper::body::{Body as _, Incoming};
@@ -11,7 +12,7 @@ use hyper::{Request, StatusCode};
 use s3s::{HttpResponse, S3Result, s3_error};
 
 use crate::metrics::Metrics;
-use crate::{Connection, text};
+use crate::text;
 
 /// Up to this size, reading a body to discard it costs less than the client's next connection.
 const DISCARDED_BYTES: u64 = 1 << 20;

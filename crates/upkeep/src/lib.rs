@@ -1,10 +1,9 @@
-//! All that a node does unasked: its disks' lives, anti-entropy, hand-overs, the controller, the
-//! sweep and lifecycle passes. Its `server` gives each call from a peer to the part that answers it.
+//! All that a node does unasked: its disks' lives, anti-entropy, hand-overs and the controller.
+//! Its `server` gives each call from a peer to the part that answers it.
 //!
 //! It must not know about HTTP, sockets or files: those are passed in.
 #![allow(missing_docs)]
 
-pub mod maintenance;
 pub mod server;
 pub mod upkeep;
 

@@ -10,10 +10,10 @@ use futures::future::BoxFuture;
 use tokio::sync::Notify;
 
 use crate::feed::Feed;
-use crate::maintenance::Maintenance;
 use crate::message::{Answer, Call, Question, Refusal, Reply, Request, Response};
 use crate::node::Service;
 use crate::{Coordinator, Node, Replica, RestoreGuard};
+use cairn_housekeeping::Housekeeping;
 
 type Answerer = Box<dyn Fn(Question) -> BoxFuture<'static, Result<Answer, Refusal>> + Send + Sync>;
 
@@ -53,8 +53,9 @@ impl Server {
         self.attached.notify_waiters();
         let (node, guard, coordinator) = (node.clone(), guard.clone(), coordinator.clone());
         let feed = self.feed.get().cloned();
-        let maintenance = Maintenance { node, guard, coordinator, feed, replica: replica.clone() };
-        self.node.spawn(maintenance.run());
+        let housekeeping =
+            Housekeeping { node, guard, coordinator, feed, replica: replica.clone() };
+        self.node.spawn(housekeeping.run());
         replica
     }
 

@@ -37,7 +37,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use cairn_cluster::Sender;
-use cairn_s3::{Clients, Connection, Handler, Limits, Listener};
+use cairn_port::{Clients, Connection, Handler, Limits, Listener};
 use hyper::body::Incoming;
 use serde::Deserialize;
 use serde_json::Value;

@@ -14,7 +14,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use cairn_map::Map;
 use cairn_net::Incidents;
-use cairn_s3::Connection;
+use cairn_port::Connection;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
 use tokio::sync::Mutex;

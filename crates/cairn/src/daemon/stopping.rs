@@ -24,7 +24,7 @@ impl Daemon {
                 sleep(ASK_EVERY).await;
             }
         });
-        let limit = self.config.cluster.stop_notice() + cairn_s3::GRACE;
+        let limit = self.config.cluster.stop_notice() + cairn_port::GRACE;
         let _ = timeout(limit.saturating_sub(since.elapsed()), join_all(waits)).await;
     }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cairn_port::{Charge, Connection};
 use hyper::HeaderMap;
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{CONTENT_LENGTH, HeaderValue, TRANSFER_ENCODING};
@@ -10,7 +11,6 @@ use s3s::{Body, S3Error, S3Result, s3_error};
 
 use super::operation::Input;
 use super::{Guard, xml};
-use crate::clients::{Charge, Connection};
 use crate::payload::{Payload, Verifier};
 use crate::signing::Chain;
 

@@ -5,6 +5,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use cairn_port::{Charge, Connection};
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::{HeaderMap, Request};
@@ -22,7 +23,6 @@ use super::permit::{self, Application, Signer};
 use super::session::TOKEN;
 use super::usage::{Subject, Usage};
 use super::{Guard, Head, MAX_SKEW_S, MAX_VALIDITY_S, Operation, Permit, Submission, sigv2, sigv4};
-use crate::clients::{Charge, Connection};
 use crate::metadata::{STANDARD_HEADERS, StoredHeaders};
 use crate::payload::form::{Boundary, Fields, Form, MAX_FIELDS_BYTES, Rest};
 use crate::payload::{self, Payload, Verifier};

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use base64_simd::URL_SAFE_NO_PAD as BASE64;
 use cairn_map::AccessKey;
+use cairn_port::{Charge, Connection};
 use hmac::Mac;
 use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
@@ -19,7 +20,6 @@ use super::permit::{self, Signer};
 use super::policy::{Holder, Policy};
 use super::query::Query;
 use super::{Guard, Head, MAX_SKEW_S, now_s, sigv4};
-use crate::clients::{Charge, Connection};
 use crate::error::unlisted;
 use crate::payload::{Payload, Verifier};
 use crate::signing::SigningKey;

@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use cairn_port::MAX_HEADERS;
 use hmac::Mac;
 use hyper::HeaderMap;
 use hyper::header::{AUTHORIZATION, DATE, HeaderValue};
@@ -18,7 +19,6 @@ use time::{Date, Month, OffsetDateTime};
 use super::extras::must_be_signed;
 use super::query::Query;
 use super::{MAX_SKEW_S, MAX_VALIDITY_S};
-use crate::metadata::MAX_HEADERS;
 use crate::signing::{Chain, SigningKey, signs, wrong_signature};
 use crate::text::{self, hex};
 

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
+use cairn_port::Connection;
 use hyper::StatusCode;
 use hyper::http::request::Parts;
 use percent_encoding::percent_decode_str;
@@ -14,7 +15,6 @@ use s3s::{Body, HttpResponse, S3Result, s3_error};
 
 use super::Operations;
 use super::versioning::{Place, address};
-use crate::clients::Connection;
 use crate::guard::{Operation, Permit};
 
 /// An admitted request for one object.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use cairn_cluster::{ByteRange, ObjectLock, Read};
 use cairn_map::Right;
+use cairn_port::{Charge, Connection};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
@@ -23,7 +24,6 @@ use super::uploads::part_number;
 use super::versioning::{Place, add_id, id_of_read};
 use super::{Operations, allows_stale};
 use crate::checksum::Checksum;
-use crate::clients::{Charge, Connection};
 use crate::encryption::request::announce;
 use crate::encryption::{Asked, Object};
 use crate::error::unlisted;

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use cairn_port::{Charge, Connection, out_of_memory};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyStream;
@@ -20,7 +21,6 @@ use tokio::time::{Instant, timeout_at};
 use self::hashing::Hashing;
 pub use self::verifier::{Digests, Verifier};
 use crate::checksum::Algorithm;
-use crate::clients::{Charge, Connection, out_of_memory};
 use crate::text::is_significant;
 
 /// A body up to this long is hashed where it is read. MD5 takes 2 µs a KiB, so a longer one would

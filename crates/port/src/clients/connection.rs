@@ -37,7 +37,8 @@ const NOT_BEGUN: u64 = u64::MAX;
 /// a stale one costs at most a poor choice.
 pub struct Connection {
     pub(super) clients: Arc<Clients>,
-    pub(crate) address: IpAddr,
+    /// Where it comes from.
+    pub address: IpAddr,
     pub(super) id: u64,
     /// Its whole address and its version of TLS, once it is open.
     pub(super) opened: OnceLock<(IpAddr, Option<f64>)>,
@@ -107,7 +108,7 @@ impl Connection {
     }
 
     /// Such as 1.3, if it has TLS.
-    pub(crate) fn tls_version(&self) -> Option<f64> {
+    pub fn tls_version(&self) -> Option<f64> {
         self.opened.get()?.1
     }
 
@@ -124,7 +125,7 @@ impl Connection {
     }
 
     /// The same, for a request that was signed with `key` or with none.
-    pub(crate) fn admit_with(&self, key: Option<&Arc<AccessKey>>) {
+    pub fn admit_with(&self, key: Option<&Arc<AccessKey>>) {
         self.admit();
         let mut known = self.key.lock();
         // Every thread would otherwise write to the key's count of references.
@@ -135,7 +136,7 @@ impl Connection {
     }
 
     /// When the request that was just let in may begin. Those that have no key share one account.
-    pub(crate) fn take_turn(&self, traffic: &Traffic, limit: Limit) -> Turn {
+    pub fn take_turn(&self, traffic: &Traffic, limit: Limit) -> Turn {
         let now = cairn_traffic::now();
         let open = || traffic.account(self.key.lock().as_ref().map_or("", |it| &it.id), now);
         let turn = self.account.lock().get_or_insert_with(open).take_turn(limit, now);
@@ -157,7 +158,7 @@ impl Connection {
     }
 
     /// When the last byte of a body came, by [`cairn_traffic::now`].
-    pub(crate) fn received_at(&self) -> Duration {
+    pub fn received_at(&self) -> Duration {
         Duration::from_micros(self.received_us.load(Relaxed))
     }
 
@@ -274,7 +275,8 @@ impl Connection {
         self.task.wake();
     }
 
-    pub(crate) fn is_evicted(&self) -> bool {
+    /// Whether it has been chosen to give way to others.
+    pub fn is_evicted(&self) -> bool {
         self.is_evicted.load(Acquire)
     }
 
@@ -285,7 +287,7 @@ impl Connection {
 
     /// Whether the present answer should be its last. If it stayed, it might be evicted for its idle
     /// buffers just as its client sent another request, which would then get no answer.
-    pub(crate) fn should_close(&self) -> bool {
+    pub fn should_close(&self) -> bool {
         let budget = &self.clients.pool(Resource::Bodies).budget;
         self.is_evicted() || (self.has_grown.load(Relaxed) && budget.used() > budget.limit() / 2)
     }

@@ -1,17 +1,17 @@
 //! Replacing damaged objects from a peer.
 
 use cairn_disk::Priority;
+use cairn_replica::replica::Voiding;
 use cairn_store::Key;
 
-use super::Maintenance;
+use super::Housekeeping;
 use crate::counters::Event;
 use crate::jobs::Blocker;
 use crate::key;
 use crate::message::Refusal;
 use crate::policy::Backoff;
-use crate::replica::Voiding;
 
-impl Maintenance {
+impl Housekeeping {
     pub(super) async fn keep_repairing(&self) {
         let (job, damage) =
             (self.node.disk_job("repair", self.replica.disk, "objects"), &self.replica.damage);

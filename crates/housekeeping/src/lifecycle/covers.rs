@@ -10,14 +10,14 @@
 use cairn_store::Key;
 use futures::future::try_join_all;
 
+use crate::Housekeeping;
 use crate::coordinator::{Due, OldVersions, Proposal};
-use crate::maintenance::Maintenance;
 use crate::message::Refusal;
 use crate::notes::{self, Cover};
 use crate::policy::tuning::INDEX_PAGE_COST;
 use crate::{Error, ObjectInfo, key};
 
-impl Maintenance {
+impl Housekeeping {
     /// Carries it out, and says how many versions have expired.
     pub(super) async fn expire(&self, proposal: &Proposal) -> Result<usize, Error> {
         let (null, mut noted_ms) = (&proposal.null, None);

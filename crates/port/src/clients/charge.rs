@@ -38,7 +38,8 @@ impl Charge {
         Self { connection: connection.clone(), share }
     }
 
-    pub(crate) fn connection(&self) -> &Arc<Connection> {
+    /// The connection that it is charged to.
+    pub fn connection(&self) -> &Arc<Connection> {
         &self.connection
     }
 
@@ -256,18 +257,28 @@ impl AsRef<[u8]> for Charged {
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
+    use std::time::Duration;
 
     use futures::future::join_all;
     use tokio::time::Instant;
 
     use super::*;
-    use crate::{Clients, Config, Limits};
+    use crate::{Clients, Limits};
 
     const MIB: u64 = 1 << 20;
 
     /// Connections that the node is working for, and so does not evict.
     fn connections<const COUNT: usize>() -> [Arc<Connection>; COUNT] {
-        let limits = Limits { body_bytes: 16 * MIB, ..Config::default().limits(u64::MAX) };
+        let limits = Limits {
+            connections: 8192,
+            connections_per_address: 6144,
+            head_bytes: 64 * MIB,
+            body_bytes: 16 * MIB,
+            memory_wait: Duration::from_secs(2),
+            stall: Duration::from_secs(20),
+            download_stall: Duration::from_secs(300),
+            idle: Duration::from_secs(60),
+        };
         let clients = Clients::new("test", limits, &mut Default::default());
         [(); COUNT].map(|()| {
             let connection = clients.enter([10, 0, 0, 1].into()).ok().unwrap();

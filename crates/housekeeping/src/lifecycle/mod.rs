@@ -17,7 +17,7 @@ use cairn_map::{Bucket, Day};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::passes::Passes;
-use super::Maintenance;
+use super::Housekeeping;
 use crate::message::Refusal;
 
 /// How often a disk looks whether a pass is due, if it has none under way.
@@ -32,7 +32,7 @@ pub enum Filters {
     WithTags,
 }
 
-impl Maintenance {
+impl Housekeeping {
     pub(super) async fn keep_expiring(&self, filters: Filters) {
         let (node, disk, Day(day)) =
             (&self.node, self.replica.disk, self.node.config.lifecycle_day);

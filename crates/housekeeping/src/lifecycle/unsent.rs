@@ -5,11 +5,11 @@ use std::collections::BTreeSet;
 use cairn_map::Versioning;
 use cairn_store::Key;
 
+use crate::Housekeeping;
 use crate::coordinator::{Due, Proposal};
 use crate::key;
-use crate::maintenance::Maintenance;
 
-impl Maintenance {
+impl Housekeeping {
     /// Sends what `batch` would destroy, and gives the names that must wait.
     pub(super) async fn unsent(&self, batch: &[Proposal]) -> BTreeSet<Key> {
         let Some(feed) = &self.feed else { return BTreeSet::new() };

@@ -34,7 +34,7 @@ impl Work {
 impl Connection {
     /// Waits until work that may hold `bytes` can begin. The turn must not be kept while the node
     /// waits for the client, since nobody is evicted for one.
-    pub(crate) async fn turn_to_work(&self, bytes: u64) -> S3Result<Option<SemaphorePermit<'_>>> {
+    pub async fn turn_to_work(&self, bytes: u64) -> S3Result<Option<SemaphorePermit<'_>>> {
         if bytes <= FREE_ANSWER_BYTES {
             return Ok(None);
         }

@@ -9,9 +9,9 @@ use cairn_store::Key;
 
 use super::Filters;
 use super::cursor::Cursor;
+use crate::Housekeeping;
 use crate::coordinator::{Due, OldVersions, Proposal};
 use crate::key::{self, Kind};
-use crate::maintenance::Maintenance;
 use crate::message::Refusal;
 use crate::node::calendar::TrustedTime;
 use crate::{Error, ObjectInfo, pieces};
@@ -24,7 +24,7 @@ pub struct Turn {
 
 /// One pass over one bucket.
 pub struct Search<'a> {
-    disk: &'a Maintenance,
+    disk: &'a Housekeeping,
     bucket: BucketId,
     revision: LifecycleRevision,
     rules: Vec<Arc<LifecycleRule>>,
@@ -59,7 +59,7 @@ struct Name {
 
 impl<'a> Search<'a> {
     pub fn new(
-        disk: &'a Maintenance,
+        disk: &'a Housekeeping,
         (bucket, revision): (&Arc<Bucket>, LifecycleRevision),
         filters: Filters,
         now: TrustedTime,
@@ -254,7 +254,7 @@ impl<'a> Search<'a> {
 
     /// Those of exactly this write. `None` if it has been replaced, or is a marker.
     async fn tags_of(&self, null: &Key, version: &ObjectInfo) -> Result<Option<TagSet>, Error> {
-        let Maintenance { node, coordinator, replica, .. } = self.disk;
+        let Housekeeping { node, coordinator, replica, .. } = self.disk;
         let opened = replica.store.open(key::register(null, version.version_id));
         let is_it =
             |it: ObjectInfo| (it.version, it.attributes) == (version.version, version.attributes);

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use cairn_map::{DiskId, Map, Member, PartitionId, PartitionSet, Presence, REPLICAS};
 use cairn_store::{Key, Stat};
 
+use crate::Housekeeping;
 use crate::ObjectInfo;
 use crate::key::{self, KeyCursor, VersionCursor};
-use crate::maintenance::Maintenance;
 use crate::message::Refusal;
 use crate::policy::tuning::INDEX_PAGE_COST;
 
@@ -44,7 +44,7 @@ impl Cursor {
         self.with_ids.unread();
     }
 
-    pub async fn next(&mut self, disk: &Maintenance) -> Result<Option<Named>, Refusal> {
+    pub async fn next(&mut self, disk: &Housekeeping) -> Result<Option<Named>, Refusal> {
         let Self { map, partitions, nulls, with_ids, names } = self;
         let read = |Range { start, end }: Range<Key>| {
             let (map, ours) = (map.clone(), partitions.clone());

@@ -13,9 +13,9 @@ use futures::future::join_all;
 
 use super::Filters;
 use super::search::{Search, Turn};
+use crate::Housekeeping;
 use crate::coordinator::Proposal;
 use crate::jobs::{Blocker, Job};
-use crate::maintenance::Maintenance;
 use crate::node::calendar::TrustedTime;
 use crate::{Error, Instant, key};
 
@@ -35,7 +35,7 @@ const FIRST_TURN: Turn = Turn { versions: BATCH_WRITES, time: Duration::from_sec
 const FULL_TURN: Turn = Turn { versions: 16_384, time: Duration::from_secs(60) };
 
 pub struct Passes<'a> {
-    disk: &'a Maintenance,
+    disk: &'a Housekeeping,
     filters: Filters,
     /// When each bucket's next pass is due, unless its rules or the length of a day change first.
     /// `None` until the present one is over.
@@ -64,7 +64,7 @@ struct Pass<'a> {
 }
 
 impl<'a> Passes<'a> {
-    pub fn new(disk: &'a Maintenance, filters: Filters) -> Self {
+    pub fn new(disk: &'a Housekeeping, filters: Filters) -> Self {
         let (schedule, due, queue, batches) = Default::default();
         Self { disk, filters, schedule, due, queue, batches, is_for_new_pass: false }
     }
@@ -148,7 +148,7 @@ impl<'a> Passes<'a> {
     }
 }
 
-impl Maintenance {
+impl Housekeeping {
     async fn gather(&self, job: &Job, search: &mut Search<'_>, turn: Turn) -> Vec<Vec<Proposal>> {
         if search.is_over() {
             return Vec::new();

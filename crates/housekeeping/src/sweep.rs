@@ -8,17 +8,17 @@ use std::pin::pin;
 use std::time::Duration;
 
 use cairn_map::{BucketId, Change, Day, Epoch, Map, Members, PartitionId};
+use cairn_replica::replica::OldUploads;
 use cairn_store::{Key, Reader, Stat, Version};
 use futures::future::{select, try_join_all};
 
-use super::Maintenance;
+use super::Housekeeping;
 use super::kept::Count;
 use super::lost_rules::SeenRebuild;
 use crate::counters::Event;
 use crate::jobs::Blocker;
 use crate::key::{self, Kind, Parsed};
 use crate::message::Refusal;
-use crate::replica::OldUploads;
 use crate::{Error, Node, Sender, UploadId, pieces};
 
 const PAGE_ENTRIES: usize = 256;
@@ -30,7 +30,7 @@ const SWEEPS_BEFORE_A_SEAL: u32 = 5;
 /// The seals that scraps are waiting for.
 type Seals = BTreeMap<PartitionId, Epoch>;
 
-impl Maintenance {
+impl Housekeeping {
     pub(super) async fn keep_sweeping(&self) {
         let (runtime, config) = (&self.node.env.runtime, &self.node.config);
         let job = self.node.disk_job("sweep", self.replica.disk, "passes");

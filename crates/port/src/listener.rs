@@ -26,7 +26,9 @@ use tokio_rustls::TlsAcceptor;
 use crate::clients::{
     BUFFER_BYTES, CLOSING_PAUSE, Clients, Connection, FULL_PAUSE, Full, Limits, Meter, Socket,
 };
-use crate::metadata::MAX_HEADERS;
+
+/// How many headers a request may have. S3's limits on metadata leave room for some 630 entries.
+pub const MAX_HEADERS: usize = 768;
 
 /// How long requests that are running get to finish when the server stops.
 pub const GRACE: Duration = Duration::from_secs(10);

@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cairn_map::{BucketId, Map};
+use cairn_replica::replica::KeptBucket;
 use cairn_store::Stat;
 use futures::future::join_all;
 
-use super::Maintenance;
+use super::Housekeeping;
 use crate::Usage;
 use crate::key::{self, Parsed};
 use crate::message::{Question, Refusal};
-use crate::replica::KeptBucket;
 
 /// What a sweep has come across so far.
 #[derive(Default)]
@@ -39,7 +39,7 @@ impl Count {
     }
 }
 
-impl Maintenance {
+impl Housekeeping {
     /// Shows `count` to operators, and asks the other members to copy what they lack of it. No mark in
     /// the map tells them to.
     pub(super) async fn publish(&self, count: Count) -> Result<(), Refusal> {
