@@ -522,3 +522,4 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A crash leaves a spare on flash](a-crash-leaves-a-spare-on-flash.md) | fixed |
 | [The oracle misses a put under its first birth](the-oracle-misses-a-put-under-its-first-birth.md) | fixed |
 | [A slow copy uncovers an expired key at the second site](a-slow-copy-uncovers-an-expired-key.md) | **open** |
+| [The store's oracle forgets a batch that an opening has written](the-oracle-forgets-a-batch-of-the-opening.md) | fixed |

@@ -29,30 +29,34 @@ pub use self::run::Conformance;
 pub use self::scenario::{Aim, Crash, Hazard, Op, Pace, Put, Scenario, Setup};
 use crate::{Counters, Run, Violation};
 
-/// How many smaller scenarios are tried when a traced run fails.
-const SHRINK_STEPS: usize = 20_000;
-
-/// Runs the scenario of a seed. When traced, a failure is shrunk and the result printed.
+/// Runs the scenario of a seed.
 pub fn simulate(run: Run) -> Result<Counters, Violation> {
-    let mut tree = scenario_tree(run.seed);
-    let outcome = tree.current().run(run.trace);
-    if run.trace && outcome.is_err() {
-        let mut least = tree.current();
-        let mut more = tree.simplify();
-        for _ in 0..SHRINK_STEPS {
-            if !more {
-                break;
-            } else if tree.current().run(false).is_err() {
-                least = tree.current();
-                more = tree.simplify();
-            } else {
-                more = tree.complicate();
-            }
-        }
-        println!("\nshrunk to {} operations:", least.ops.len());
-        println!("{}", least.run(true).expect_err("a scenario always ends the same way"));
+    scenario(run.seed).run(run.trace)
+}
+
+/// Tries so many smaller scenarios than that of a `seed` which fails, and prints the least that does.
+pub fn shrink(seed: u64, tries: u64) {
+    let mut tree = scenario_tree(seed);
+    let mut least = tree.current();
+    if least.run(false).is_ok() {
+        return println!("it does not fail");
     }
-    outcome
+    let mut more = tree.simplify();
+    for nth in 1..=tries {
+        let smaller = tree.current();
+        if !more {
+            break;
+        } else if smaller.run(false).is_err() {
+            if smaller.ops.len() < least.ops.len() {
+                eprintln!("{} operations after {nth} runs", smaller.ops.len());
+            }
+            (least, more) = (smaller, tree.simplify());
+        } else {
+            more = tree.complicate();
+        }
+    }
+    println!("shrunk to {} operations:", least.ops.len());
+    println!("{}", least.run(true).expect_err("a scenario always ends the same way"));
 }
 
 /// The scenario of a seed.

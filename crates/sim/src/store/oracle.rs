@@ -253,7 +253,7 @@ impl Oracle {
     /// A process is about to start. Only the errors from now on can excuse anything that it does.
     pub fn forget_errors(&mut self) {
         self.earlier_errors = self.rig.disk().counters().errors;
-        self.rig.damage().iter_mut().for_each(|damage| damage.forget_bad_reads());
+        self.rig.damage().iter_mut().for_each(|damage| damage.note_new_process());
     }
 
     pub fn disk_errors(&self) -> u64 {
