@@ -1,7 +1,7 @@
 # The journal
 
 Each entry records one decision: the problem, the options, the measurements, and what went wrong. Entries stay as they were written, with
-[the words of their time](../docs/glossary.md#older-words), so this index says where a **later** one has overturned them. [ARCHITECTURE.md](../ARCHITECTURE.md) and `docs/` describe Cairn as it is now.
+[the words of their time](#older-words), so this index says where a **later** one has overturned them. [ARCHITECTURE.md](../ARCHITECTURE.md) and `docs/` describe Cairn as it is now.
 
 [The bugs](bugs/README.md) have a journal of their own, which is later than all of these entries.
 
@@ -261,3 +261,8 @@ Only the first three entries were measured with the present rules for safety, or
 | [What the fixes cost together](what-the-fixes-cost-together.md) | No throughput. Large puts on full hard disks had a longer tail. |
 | [Where a disk's log on flash lies](wiring-the-log-on-flash.md) | Files are named by their areas, a clean stop empties them, and only an operator gives one up. |
 | [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md) | One excuse and two scenes were weaker, and three arguments are no proof. |
+
+## Older words
+
+The journal keeps the words of its time: *reclamation* for garbage collection, *merge* for compaction, *root* for superblock,
+*survey* for reverse index, *front door* for frontend, *line* for queue, *inquiry* for quorum read, *write-back* for read repair, and *stray* for a write that reached only some members.

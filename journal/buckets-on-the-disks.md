@@ -21,7 +21,7 @@ map, but another client's put did not.
 | **Each disk keeps a catalog of facts that never stop being true.** | Chosen. |
 
 Creations, removals and revocations only accumulate, so copies of any age merge in any order, and a disk that returns after a month needs no case of its own.
-[healing.md](../docs/healing.md#the-catalog) has the rules.
+[healing.md](../crates/recovery/README.md#the-catalog) has the rules.
 
 **What thinking found.**
 

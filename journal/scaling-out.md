@@ -163,7 +163,7 @@ microseconds under load.
 ## The bottlenecks
 
 **1. Everybody swaps one head.** Each node appended to the registry for itself, so each change was an epoch, with up to 150 losers
-who read and tried again. Nodes now [hand their changes to the controller](../docs/registry.md#when-many-nodes-change-the-map-at-once)
+who read and tried again. Nodes now [hand their changes to the controller](../crates/map/README.md#when-many-nodes-change-the-map-at-once)
 when they keep losing, and `cairn setup` enrols them all in the first map.
 
 | 150 node processes | Before | After |

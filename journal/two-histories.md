@@ -15,7 +15,7 @@ meanings, and we promised nothing. The simulator stopped such runs early: 173 in
 
 A rebuilt registry throws all marks away, so marks need only never mislead a quorum while the two histories run. For that it is enough
 that whoever flushed a write cannot forget the epoch that it rested on (the vow), and that requests name their history. The shape changes
-seldom and nothing urgent waits for it, so it can afford a majority. [healing.md](../docs/healing.md#the-registry) has the rules.
+seldom and nothing urgent waits for it, so it can afford a majority. [healing.md](../crates/recovery/README.md#the-registry) has the rules.
 
 **What thinking found.** A behind record was known only to the coordinator that wrote it, so the put now starts over under the record.
 And ratifying what a disk *does* was not enough. If one history finishes a move from C to D and the other cancels it, A and D are a

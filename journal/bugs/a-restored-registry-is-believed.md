@@ -15,7 +15,7 @@ both. Cairn promised to serve in the first, so it was wrong in the second. One p
 
 ## Fix
 
-The argument needs the registry **and** a node to go down, so only such a node [waits](../../docs/healing.md#when-the-registry-restarts), until every node has been heard or an operator runs `trust-registry`.
+The argument needs the registry **and** a node to go down, so only such a node [waits](../../crates/recovery/README.md#when-the-registry-restarts), until every node has been heard or an operator runs `trust-registry`.
 
 | Considered | Why not |
 |---|---|

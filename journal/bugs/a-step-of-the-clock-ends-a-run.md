@@ -13,7 +13,7 @@ etcd works out its start time anew for each page, from a time of boot in whole s
 
 ## Fix
 
-Each process is sent a random number, which it [shows among its metrics](../../docs/registry.md#runs) until it ends. With the same number its start time may move by 2 s.
+Each process is sent a random number, which it [shows among its metrics](../../crates/map/README.md#runs) until it ends. With the same number its start time may move by 2 s.
 
 | Considered | Why not |
 |---|---|

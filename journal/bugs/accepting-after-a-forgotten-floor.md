@@ -14,7 +14,7 @@ Only a floor, with the members that settled it, says that what they lack has bee
 ## Fix
 
 Each member notes its partitions' floors on its disk. After a rebuild, a value that such a disk lacks below its note is kept as *disputed*: it gives `PossiblyStale` until its key is written again.
-[healing.md](../../docs/healing.md#a-forgotten-floor) has the rules. Only the last option was built.
+[healing.md](../../crates/recovery/README.md#a-forgotten-floor) has the rules. Only the last option was built.
 
 | | Why not |
 |---|---|

@@ -67,7 +67,7 @@ That reader also found that a disk which was added after the rebuild, and then f
 so dead disks stay in `status` until the roll call and the acceptance are over. `so_it_is_if_the_operator_tries_to_forget_a_new_disk_before_it_returns` fails without that rule.
 
 A fifth reader found that a member with no note was still believed by any disk that the copy has in the partition. If the member had been stopped halfway, a joining disk or a member that was rolled back erased the last copy.
-The key could as well have been deleted, so it is now neither erased nor served: while members may be missing, it is handed over as [disputed](../../docs/healing.md#a-forgotten-floor).
+The key could as well have been deleted, so it is now neither erased nor served: while members may be missing, it is handed over as [disputed](../../crates/recovery/README.md#a-forgotten-floor).
 `the_last_copy_is_not_erased_on_the_word_of_a_member_that_was_stopped_halfway` stages both. The cost: after a rebuild from a copy that an earlier release saved, the deleted values on an old disk give errors until they are deleted again.
 
 ## What is left

@@ -1,5 +1,5 @@
 //! Everything that a node does unasked: opening its disks, anti-entropy, and taking its turn as
-//! the controller. `docs/healing.md` tells the whole story.
+//! the controller. `crates/upkeep/README.md` has the rules.
 //!
 //! None of this is trusted for safety. It does the work and proposes what it found; the map's
 //! preconditions decide whether that still counts.
