@@ -80,6 +80,7 @@ struct Source {
 }
 
 impl Body {
+    /// Reads `range` of the value `stat` of `key`.
     pub fn new(
         node: &Arc<Node>,
         key: Key,
@@ -109,18 +110,22 @@ impl Body {
         Self::new(node, key.clone(), stat, ByteRange::ALL, priority)
     }
 
+    /// The value that it reads.
     pub fn value(&self) -> Stat {
         self.value
     }
 
+    /// What its reads rank as on a disk.
     pub fn priority(&self) -> Priority {
         self.priority
     }
 
+    /// The part of the object that it has yet to give.
     pub fn unread(&self) -> Range<u64> {
         self.unread.clone()
     }
 
+    /// Whether some member has answered that its copy is damaged.
     pub fn has_met_damage(&self) -> bool {
         self.has_met_damage
     }
@@ -141,6 +146,7 @@ impl Body {
         metadata
     }
 
+    /// Takes the window of an opening as its next bytes, and gives the metadata.
     pub fn accept(&mut self, contents: Contents) -> Bytes {
         self.append(contents.window);
         contents.metadata

@@ -58,6 +58,7 @@ pub enum JobState {
 
 /// Something that a job waits for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Blocker {
     CopyThrottle,
     CopyMemory,
@@ -77,6 +78,7 @@ pub enum Blocker {
 }
 
 impl Blocker {
+    /// In an operator's words.
     pub fn describe(self, map: &Map) -> String {
         let place = |id| {
             let found = map.disk(id).and_then(|disk| Some((disk, map.node(disk.node)?)));
@@ -126,10 +128,12 @@ struct Record {
 pub struct Blocked<'a>(&'a Job, Blocker);
 
 impl Jobs {
+    /// With no job yet.
     pub fn new(runtime: Arc<dyn Runtime>) -> Self {
         Self { runtime, records: Mutex::default() }
     }
 
+    /// Lists a job until it is dropped. It counts its work in `unit`.
     pub fn add(&self, name: &str, disk: Option<&str>, unit: &str) -> Job {
         let (name, disk, unit) = (name.into(), disk.map(Into::into), unit.into());
         let status = JobStatus { name, disk, unit, ..JobStatus::default() };
@@ -179,17 +183,20 @@ impl Job {
         status.state = if status.left == 0 { JobState::Idle } else { JobState::Running };
     }
 
+    /// Notes progress.
     pub fn add_bytes(&self, bytes: u64) {
         let status = &mut self.record.lock().status;
         (status.bytes, status.state) = (status.bytes + bytes, JobState::Running);
     }
 
+    /// Notes an error, after which the job tries again.
     pub fn fail(&self, error: impl Display) {
         let mut record = self.record.lock();
         record.status.last_error = Some(error.to_string());
         (record.status.state, record.failed_at) = (JobState::Retrying, Some(self.runtime.now()));
     }
 
+    /// Shows the job as held back until the answer is dropped.
     pub fn block(&self, blocker: Blocker) -> Blocked<'_> {
         *self.record.lock().blockers.entry(blocker).or_default() += 1;
         Blocked(self, blocker)

@@ -1,7 +1,6 @@
 //! What all parts of a node share: its map, its peers, its clock, its caches and its policies.
 //!
 //! It must not know about quorums, about what a disk holds, or about restores.
-#![allow(missing_docs)]
 
 pub mod body;
 pub mod cache;

@@ -160,6 +160,7 @@ pub fn is_same_value(key: &Key, one: Stat, other: Stat) -> bool {
         && (is_of_object || one.version.born_in() == other.version.born_in())
 }
 
+/// Whether `scrap` is of the same write as `value`, so that its bytes can mend that.
 pub fn is_scrap_of(scrap: Stat, value: Stat) -> bool {
     let both = scrap.object.zip(value.object);
     scrap.version.is_same_write(value.version)

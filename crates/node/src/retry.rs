@@ -11,6 +11,7 @@ use crate::policy::Backoff;
 use crate::{Error, Instant, Node};
 
 /// The attempts that are left for one step.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Retries<'a> {
     node: &'a Arc<Node>,
     pub deadline: Instant,
@@ -20,6 +21,7 @@ pub struct Retries<'a> {
 }
 
 impl<'a> Retries<'a> {
+    /// Attempts that end after `limit`.
     pub fn new(node: &'a Arc<Node>, limit: Duration) -> Self {
         let longest = node.config.behind_after;
         Self {
@@ -78,6 +80,7 @@ impl Verdict {
         self.0 = self.0.into_iter().chain([refusal]).max_by_key(rank);
     }
 
+    /// What to tell the caller.
     pub fn refusal(self) -> Refusal {
         self.0.unwrap_or(Refusal::Unreachable)
     }

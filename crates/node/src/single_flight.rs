@@ -28,6 +28,7 @@ struct Shared<T> {
 }
 
 impl<T: Clone + Send + 'static> SingleFlight<T> {
+    /// With no work under way.
     pub fn new(runtime: Arc<dyn Runtime>) -> Self {
         let (limiter, waiting) = Default::default();
         Self(Arc::new(Shared { runtime, limiter, waiting }))

@@ -26,6 +26,7 @@ impl Turns {
         self.take_or(key, |_| ()).ok()
     }
 
+    /// Waits until nobody else has the turn for `key`, and takes it.
     pub async fn wait_for(&self, key: &Key) -> Turn<'_> {
         loop {
             match self.take_or(key, |ended| ended.clone().notified_owned()) {

@@ -81,10 +81,12 @@ impl Default for Upkeep {
 }
 
 impl Upkeep {
+    /// The delays between the tries of a background job.
     pub fn backoff(&self) -> Backoff {
         Backoff::new(self.retry_after, self.max_backoff)
     }
 
+    /// How long a peer may take over a question that has it read a disk.
     pub fn work_timeout(&self) -> Duration {
         self.peer_timeout * 10
     }

@@ -1,7 +1,6 @@
 //! S3's objects, made of registers: puts, uploads, tags, locks, expiry and buckets.
 //!
 //! It must not know about HTTP, about replicas' stores, or about upkeep.
-#![allow(missing_docs)]
 
 pub mod coordinator;
 

@@ -2,7 +2,6 @@
 //!
 //! A guard delays or refuses a request, and never changes its data. It must not know how a request
 //! is carried out, on either side.
-#![allow(missing_docs)]
 
 pub mod notes;
 pub mod recovery;

@@ -1,7 +1,6 @@
 //! One disk's side of the protocol: reads, reservations, commits, copies and scans of its store.
 //!
 //! It must not know how a coordinator counts its answers, or when a disk is opened or repaired.
-#![allow(missing_docs)]
 
 pub mod replica;
 

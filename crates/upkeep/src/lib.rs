@@ -2,7 +2,6 @@
 //! Its `server` gives each call from a peer to the part that answers it.
 //!
 //! It must not know about HTTP, sockets or files: those are passed in.
-#![allow(missing_docs)]
 
 pub mod server;
 pub mod upkeep;

@@ -21,6 +21,7 @@ type Answerer = Box<dyn Fn(Question) -> BoxFuture<'static, Result<Answer, Refusa
 ///
 /// Every call counts references to it, which must not be on a cache line with what they read.
 #[repr(align(128))]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Server {
     pub node: Arc<Node>,
     pub guard: Arc<RestoreGuard>,

@@ -66,6 +66,7 @@ events! {
     WithdrawnExpiry "withdrawn_expiries" "Interrupted expiries dropped as their rules had changed",
 }
 
+/// How often each [`Event`] has happened on one node.
 #[derive(Debug)]
 pub struct Counters([AtomicU64; EVENTS.len()]);
 
@@ -76,14 +77,17 @@ impl Default for Counters {
 }
 
 impl Counters {
+    /// Counts `event` so many times.
     pub fn add(&self, event: Event, count: u64) {
         self.0[event as usize].fetch_add(count, Relaxed);
     }
 
+    /// How often `event` has happened.
     pub fn get(&self, event: Event) -> u64 {
         self.0[event as usize].load(Relaxed)
     }
 
+    /// The name, meaning and value of each.
     pub fn read(&self) -> impl Iterator<Item = (&'static str, &'static str, u64)> {
         EVENTS.iter().zip(&self.0).map(|(&(name, help), count)| (name, help, count.load(Relaxed)))
     }

@@ -60,6 +60,7 @@ impl From<Told> for Dates {
 }
 
 impl Dates {
+    /// Those that `object` has.
     pub fn of(object: &Attributes) -> Self {
         let bound_s = object.ambiguous_until_s.map_or(0, NonZeroU64::get);
         Self { own_ms: object.modified_ms, bound_s, is_raced: false }
@@ -69,6 +70,7 @@ impl Dates {
 /// An object as clients name it, in hashes. Unlike its key, it is the same in a bucket that was
 /// removed and made again.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Name {
     pub object: u64,
     pub bucket: u64,
@@ -78,6 +80,7 @@ impl Name {
     /// Stands for all the objects of a removed bucket that are not named.
     const OTHERS: u64 = 0;
 
+    /// Of the name of an object or a bucket.
     pub fn hash(name: impl AsRef<[u8]>) -> u64 {
         xxh3_64(name.as_ref())
     }
@@ -90,6 +93,7 @@ impl Name {
 
 /// What one table tells another. Dates are in whole seconds, as clients see them.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct DeletedDates {
     pub named: Vec<(Name, u64)>,
     /// No earlier than any that is left out.
@@ -123,6 +127,7 @@ pub struct DateTable {
 }
 
 impl DateTable {
+    /// An empty one, with room for so many names.
     pub fn new(slots: usize) -> Self {
         let slots = vec![Default::default(); slots];
         Self { slots, slot_of: BTreeMap::new(), current: BTreeMap::new(), others_s: 0 }
@@ -154,6 +159,7 @@ impl DateTable {
         DeletedDates { named, others_s: 0 }
     }
 
+    /// The name and the date in one slot.
     pub fn slot(&self, slot: usize) -> (Name, u64) {
         self.slots[slot]
     }

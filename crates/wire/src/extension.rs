@@ -60,10 +60,12 @@ enum Encoded {
 }
 
 impl ObjectExtension {
+    /// That of a delete marker.
     pub fn marker() -> Self {
         Self { is_marker: true, ..Self::default() }
     }
 
+    /// Reads it from an entry of the index.
     pub fn of(extension: &Extension) -> Self {
         if extension.is_empty() {
             return Self::default();

@@ -10,6 +10,7 @@ use crate::key::{self, Kind, Parsed};
 
 /// The floors of some partitions, which may have split further than in the map.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Floors {
     pub partition_count: u32,
     pub floors: BTreeMap<PartitionId, Epoch>,

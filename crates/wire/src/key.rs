@@ -57,6 +57,7 @@ pub fn depth_of(key: &[u8]) -> u8 {
 
 /// Which of a key's objects some tags were set on.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Tagged {
     /// It stays the same when the object is written again and is to keep its tags.
     pub id: NonZeroU32,
@@ -64,6 +65,7 @@ pub struct Tagged {
 }
 
 impl Tagged {
+    /// That which names `object`.
     pub fn of(object: &ObjectInfo) -> Self {
         let version = Version { born: Birth::MIN, ..object.version };
         let Attributes { tags_id, modified_ms, .. } = object.attributes;

@@ -1,7 +1,6 @@
 //! What nodes store and send, as plain data: messages, keys, routes, errors and settings.
 //!
 //! It does no I/O and starts no task. It must not know who sends a message, or what is done with one.
-#![allow(missing_docs)]
 
 pub mod api;
 pub mod config;

@@ -29,6 +29,7 @@ pub fn home_seat(key: &Key) -> Seat {
 
 /// The members of a key's partition.
 #[derive(Debug, Clone)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Route {
     members: Members,
     map_epoch: Epoch,
@@ -109,10 +110,12 @@ impl Route {
         self.seats().find(|&seat| self.disks[seat].disk == disk)
     }
 
+    /// The epoch of the map that it was taken from.
     pub fn map_epoch(&self) -> Epoch {
         self.map_epoch
     }
 
+    /// How a call addresses the disk in `seat`.
     pub fn target(&self, seat: Seat) -> Target {
         Target { disk: self.disks[seat].disk, epoch: self.epoch, basis: self.landmark }
     }

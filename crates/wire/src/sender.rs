@@ -40,6 +40,7 @@ impl Sender {
         CURRENT.try_with(Self::clone).ok()
     }
 
+    /// Whether the client has hung up.
     pub fn has_left(&self) -> bool {
         !self.0()
     }

@@ -86,6 +86,7 @@ impl Position {
         bytes
     }
 
+    /// Reads it as a key stores it.
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
         let mut rest = &bytes[..];
         let [epoch, counter, writer] = std::array::from_fn(|_| rest.get_u64());

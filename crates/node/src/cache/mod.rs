@@ -41,6 +41,7 @@ pub enum Role {
 
 /// One window of one version of an object.
 #[derive(Debug)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Entry {
     key: Box<[u8]>,
     pub stat: Stat,
@@ -73,6 +74,7 @@ impl Entry {
     }
 }
 
+/// A node's cache in memory.
 pub struct Cache {
     shards: Box<[RwLock<Shard>]>,
     window_bytes: u64,
@@ -82,6 +84,7 @@ pub struct Cache {
 }
 
 impl Cache {
+    /// An empty one, whose entries are at most a window long.
     pub fn new(capacity_bytes: u64, window_bytes: u64) -> Self {
         // An entry must fit well within its shard.
         let count = (capacity_bytes / (8 * window_bytes)).clamp(1, 64);
@@ -204,6 +207,7 @@ impl Cache {
         true
     }
 
+    /// The size of all entries.
     pub fn used_bytes(&self) -> u64 {
         self.shards.iter().map(|shard| shard.read().used_bytes).sum()
     }

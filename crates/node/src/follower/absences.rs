@@ -11,6 +11,7 @@ use cairn_map::{Disk, DiskId, Epoch, Map, NodeId, Presence};
 
 use crate::message::Absence;
 
+/// How long the map has shown each silent disk as silent.
 #[derive(Clone, Default)]
 pub struct Absences {
     /// Of the map that was last looked at.
@@ -62,6 +63,7 @@ impl Absences {
             .retain(|key, it| present.disks.get(key).is_none_or(|now| now.seen_at == it.seen_at));
     }
 
+    /// Whether no disk is silent.
     pub fn is_empty(&self) -> bool {
         self.disks.is_empty()
     }
@@ -81,6 +83,7 @@ impl Absences {
         }
     }
 
+    /// That of the present opening of `disk`.
     pub fn of(&self, disk: &Disk) -> Absence {
         self.disks.get(&(disk.id, disk.opened_at)).map(|it| it.absence).unwrap_or_default()
     }

@@ -5,24 +5,29 @@ use std::sync::Arc;
 use arc_swap::{ArcSwap, Guard};
 use tokio::sync::Notify;
 
+/// A value that is read without a lock, and whose changes can be waited for.
 pub struct Current<T> {
     value: ArcSwap<T>,
     changed: Notify,
 }
 
 impl<T> Current<T> {
+    /// Begins with `value`.
     pub fn new(value: T) -> Self {
         Self { value: ArcSwap::from_pointee(value), changed: Notify::new() }
     }
 
+    /// The value, to keep.
     pub fn get(&self) -> Arc<T> {
         self.value.load_full()
     }
 
+    /// The value, for a moment. This is cheaper than [`Self::get`].
     pub fn peek(&self) -> Guard<Arc<T>> {
         self.value.load()
     }
 
+    /// Changes the value, and wakes those who wait.
     pub fn replace(&self, value: T) {
         self.value.store(Arc::new(value));
         self.wake();

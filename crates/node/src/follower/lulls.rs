@@ -25,10 +25,12 @@ struct Spell {
 }
 
 impl Lulls {
+    /// A lull is a time of this `length` without a fence.
     pub fn new(length: Duration) -> Self {
         Self { length, spell: None }
     }
 
+    /// Notes that the map has got a new fence.
     pub fn note_fence(&mut self, now: Instant) {
         // Most of a lull will do. Or a node that hears of fences late would never have its turn.
         self.spell.take_if(|it| now - it.last_at >= self.length * 3 / 4);

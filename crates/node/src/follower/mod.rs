@@ -35,6 +35,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(20);
 const LONGEST_RETRY: Duration = Duration::from_millis(500);
 
 /// Holds the newest map that this node has seen. It never goes back.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Follower {
     env: Env,
     max_level: Level,
@@ -125,10 +126,12 @@ impl Follower {
         futures::join!(self.watch(), self.carry_proposals(), self.keep_mending());
     }
 
+    /// The newest map, to keep.
     pub fn map(&self) -> Arc<Map> {
         self.current.get()
     }
 
+    /// The newest map, for a moment.
     pub fn peek(&self) -> Guard<Arc<Map>> {
         self.current.peek()
     }

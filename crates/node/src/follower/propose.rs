@@ -75,6 +75,7 @@ fn all_are_so(verdicts: &Verdicts) -> Result<(), Refusal> {
         .try_for_each(Clone::clone)
 }
 
+/// The changes that wait to be proposed.
 #[derive(Default)]
 pub struct Queues {
     own: Queue,

@@ -25,6 +25,7 @@ use crate::message::{
 const REPLY_BYTES: usize = 4 << 20;
 
 /// A request for a disk of a node, with a `tag` by which the caller knows its answer.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Tagged<T> {
     pub tag: T,
     pub to: NodeId,
@@ -41,6 +42,7 @@ pub(super) fn is_gathering(op: &Op) -> bool {
     op.is_batchable() && !matches!(op, Op::Pull { .. }) && GATHERED.try_with(|_| ()).is_ok()
 }
 
+/// Adds a request to those that are being gathered, and gives its answer to wait for.
 pub fn gather(to: NodeId, target: Target, op: Op) -> BoxFuture<'static, Response> {
     let (tag, answer) = oneshot::channel();
     GATHERED.with(|it| it.borrow_mut().push(Tagged { tag, to, target, op }));

@@ -56,6 +56,7 @@ impl TrustedTime {
         self.day
     }
 
+    /// How long the present day has left.
     pub fn until_midnight(self) -> Duration {
         Duration::from_millis(self.day.midnight_after(self.now_ms, 0) - self.now_ms)
     }

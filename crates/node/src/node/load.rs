@@ -80,6 +80,7 @@ impl Node {
         if share.grow_to(bytes) { Ok(()) } else { Err(self.refuse()) }
     }
 
+    /// Counts a request as shed, and gives its error.
     pub fn refuse(&self) -> Error {
         self.counters.note(Event::Overload);
         Error::Overloaded

@@ -45,6 +45,7 @@ const REFRESH_PERIOD_PER_NODE: Duration = Duration::from_micros(200);
 
 /// Whoever answers the calls to a node, its own included.
 pub trait Service: Send + Sync {
+    /// Answers `call`.
     fn dispatch(self: Arc<Self>, call: Call) -> BoxFuture<'static, Response>;
 
     /// Whether `disk` is served here, and does not seek.
@@ -61,6 +62,7 @@ pub trait Service: Send + Sync {
 ///
 /// Every request counts references to it, which must not be on a cache line with what they read.
 #[repr(align(128))]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Node {
     pub id: NodeId,
     pub env: Env,
@@ -91,6 +93,7 @@ pub struct Node {
 }
 
 impl Node {
+    /// A node that follows the map through `follower`.
     pub fn new(env: Env, config: Config, id: NodeId, follower: Arc<Follower>) -> Arc<Self> {
         Arc::new(Self {
             id,
@@ -227,6 +230,7 @@ impl Node {
         self.config.expects_memory_snapshots(&self.peek_map())
     }
 
+    /// The members of the partition of `key`, in the newest map.
     pub fn route(&self, key: &[u8]) -> Result<Route, Refusal> {
         Route::of(&self.peek_map(), key).ok_or(Refusal::Unreachable)
     }
@@ -334,10 +338,12 @@ impl Node {
         )
     }
 
+    /// By the clock that never goes back.
     pub fn now(&self) -> Instant {
         self.env.runtime.now()
     }
 
+    /// Runs `task` beside the caller.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.env.runtime.spawn(Box::pin(task));
     }

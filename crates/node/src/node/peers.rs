@@ -40,6 +40,7 @@ impl Peers {
 }
 
 impl Node {
+    /// The other nodes, in the newest map.
     pub fn peers(&self) -> Arc<Peers> {
         let (map, mut peers) = (self.peek_map(), self.peers.lock());
         if peers.epoch < map.epoch() {

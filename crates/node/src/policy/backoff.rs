@@ -10,10 +10,12 @@ pub struct Backoff {
 }
 
 impl Backoff {
+    /// The delays double from `first` up to `longest`.
     pub fn new(first: Duration, longest: Duration) -> Self {
         Self { next: first, longest }
     }
 
+    /// How long to wait this time.
     pub fn next_delay(&mut self) -> Duration {
         let delay = self.next.min(self.longest);
         self.next = delay * 2;

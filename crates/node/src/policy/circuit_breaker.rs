@@ -15,6 +15,7 @@ pub struct CircuitBreaker {
 }
 
 impl CircuitBreaker {
+    /// Has the disk avoided from `now` on.
     pub fn trip(&self, now: Instant) {
         self.tripped_at_us.store(nonzero_us(now), Relaxed);
     }
@@ -26,6 +27,7 @@ impl CircuitBreaker {
         }
     }
 
+    /// Forgets all trouble, as the disk has answered.
     pub fn reset(&self) {
         // Nearly always there is nothing to write, and every core can keep its copy of the line.
         if self.strikes.load(Relaxed) != 0 || self.is_tripped() {
@@ -34,6 +36,7 @@ impl CircuitBreaker {
         }
     }
 
+    /// Whether the disk is being avoided.
     pub fn is_tripped(&self) -> bool {
         self.tripped_at_us.load(Relaxed) != 0
     }

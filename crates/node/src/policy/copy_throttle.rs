@@ -18,7 +18,9 @@ use crate::{Instant, Runtime};
 /// Whether bytes go to a disk or come from it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Direction {
+    /// To the disk.
     In,
+    /// From the disk.
     Out,
 }
 

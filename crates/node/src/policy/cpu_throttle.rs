@@ -37,6 +37,7 @@ struct Allowance {
 }
 
 impl CpuThrottle {
+    /// For a runtime with so many `threads`. It begins with the least share.
     pub fn new(threads: usize) -> Self {
         let threads = threads as f64;
         let allowance = Allowance { threads: threads * MIN_BACKGROUND_SHARE, ..Default::default() };
@@ -44,6 +45,7 @@ impl CpuThrottle {
         Self { threads, limiter, allowance: allowance.into() }
     }
 
+    /// How many threads' time background work may take at present.
     pub fn allowed_threads(&self) -> f64 {
         self.allowance.lock().threads
     }

@@ -16,10 +16,12 @@ pub struct DiskQueue {
 }
 
 impl DiskQueue {
+    /// An empty one.
     pub fn new(config: &Config) -> Self {
         Self { waiting: Budget::new(config.disk_queue_bytes), stall: StallClock::new(config) }
     }
 
+    /// The size of all that is in it.
     pub fn waiting_bytes(&self) -> u64 {
         self.waiting.used()
     }
@@ -34,6 +36,7 @@ impl DiskQueue {
         self.waiting.take(CALL_OVERHEAD_BYTES + payload_bytes)
     }
 
+    /// Notes a finished write, which shows progress unless it took too long.
     pub fn wrote(&self, is_large: bool, began: Instant, now: Instant) {
         // A large write waits for all before it. A disk is only busy if it gets through a short
         // queue's worth of them in the time that makes a stall. Small ones share a flush.

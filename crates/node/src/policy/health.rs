@@ -19,7 +19,9 @@ const DISKS_PER_PAGE: usize = 64;
 /// What a request costs its replica. A disk may be slow to read and quick to vote.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Cost {
+    /// It is answered from memory.
     Memory,
+    /// It reads the disk.
     Disk,
     /// Taking a window of a streamed put.
     Stream,
@@ -58,6 +60,7 @@ impl Tracker {
 }
 
 impl DiskHealth {
+    /// Latencies below `negligible` make no disk count as slow.
     pub fn new(negligible: Duration) -> Self {
         Self { pages: [const { OnceLock::new() }; PAGES], pooled: Default::default(), negligible }
     }
@@ -69,10 +72,12 @@ impl DiskHealth {
         &page[index % DISKS_PER_PAGE][cost as usize]
     }
 
+    /// Whether `disk` is relied on for such requests.
     pub fn breaker(&self, disk: DiskId, cost: Cost) -> &CircuitBreaker {
         &self.tracker(disk, cost).breaker
     }
 
+    /// How long `disk` takes over such requests.
     pub fn latency(&self, disk: DiskId, cost: Cost) -> &LatencyEstimator {
         &self.tracker(disk, cost).latency
     }
@@ -102,6 +107,7 @@ impl DiskHealth {
             .any(|&it| self.breaker(disk, it).is_tripped())
     }
 
+    /// Notes an answer, which also resets the breaker.
     pub fn answered(&self, disk: DiskId, cost: Cost, latency: Duration) {
         let tracker = self.tracker(disk, cost);
         tracker.breaker.reset();
@@ -141,16 +147,19 @@ impl DiskHealth {
         self.tracker(disk, Cost::Stream).nearly_full.load(Relaxed)
     }
 
+    /// Notes what `disk` has said of its room.
     pub fn set_nearly_full(&self, disk: DiskId, nearly_full: bool) {
         let tracker = self.tracker(disk, Cost::Stream);
         tracker.nearly_full.store(nearly_full, Relaxed);
         tracker.has_refused.fetch_and(nearly_full, Relaxed);
     }
 
+    /// Whether `disk` has refused a put since it last had ample room.
     pub fn has_refused(&self, disk: DiskId) -> bool {
         self.tracker(disk, Cost::Stream).has_refused.load(Relaxed)
     }
 
+    /// Notes whether `disk` has refused a put for lack of room.
     pub fn set_has_refused(&self, disk: DiskId, has_refused: bool) {
         self.tracker(disk, Cost::Stream).has_refused.store(has_refused, Relaxed);
     }
@@ -160,6 +169,7 @@ impl DiskHealth {
         (now.0.as_micros() as u64) < self.tracker(disk, Cost::Stream).busy_until_us.load(Relaxed)
     }
 
+    /// Notes that the queue of `disk` has turned a call away.
     pub fn note_busy(&self, disk: DiskId, now: Instant) {
         let until_us = (now + SHED_HOLD_TIME).0.as_micros() as u64;
         self.tracker(disk, Cost::Stream).busy_until_us.store(until_us, Relaxed);

@@ -13,6 +13,7 @@ pub struct LatencyEstimator {
 }
 
 impl LatencyEstimator {
+    /// Blends `latency` into the mean and the deviation.
     pub fn sample(&self, latency: Duration) {
         let sample = u32::try_from(latency.as_micros()).unwrap_or(u32::MAX);
         let (mean, deviation) = (self.mean_us.load(Relaxed), self.deviation_us.load(Relaxed));

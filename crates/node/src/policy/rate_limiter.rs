@@ -22,6 +22,7 @@ impl Default for RateLimiter {
 }
 
 impl RateLimiter {
+    /// One whose debt never exceeds `max_debt`.
     pub fn with_max_debt(max_debt: Duration) -> Self {
         Self { max_debt, paid_off_at: Mutex::default() }
     }

@@ -19,6 +19,7 @@ pub enum Rank {
     Unknown,
     /// It has the version, and has quoted this wait.
     Queued(Duration),
+    /// Its copy is damaged.
     Damaged,
     /// It is unlikely to answer.
     Unhealthy,

@@ -8,20 +8,24 @@ use crate::{Config, Instant};
 
 /// The time since a queue last made progress.
 #[derive(Default)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct StallClock {
     pub threshold: Duration,
     progressed_at_us: AtomicU64,
 }
 
 impl StallClock {
+    /// A stall is a fifth of the quorum's timeout.
     pub fn new(config: &Config) -> Self {
         Self { threshold: config.quorum_timeout / 5, progressed_at_us: 0.into() }
     }
 
+    /// Whether the silence has passed the threshold.
     pub fn has_stalled(&self, now: Instant) -> bool {
         self.silence(now) > self.threshold
     }
 
+    /// How long ago the last progress was.
     pub fn silence(&self, now: Instant) -> Duration {
         now - Instant(Duration::from_micros(self.progressed_at_us.load(Relaxed)))
     }

@@ -49,10 +49,12 @@ pub struct StreamAllowance {
 }
 
 impl StreamAllowance {
+    /// For a stream that begins `now`.
     pub fn new(now: Instant) -> Self {
         Self { began: now, spent: Duration::ZERO }
     }
 
+    /// Counts a wait against it.
     pub fn spend(&mut self, waited: Duration) {
         self.spent += waited;
     }

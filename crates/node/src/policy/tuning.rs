@@ -78,12 +78,14 @@ pub const MAX_REFUSAL_HOLD: Duration = ms(1000);
 /// request for that. Less would refuse a few dozen clients that wait for their answers, and with more
 /// the last ones that were let in would time out.
 pub const FIRST_READ_PATIENCE: f64 = 0.4;
+/// The same as [`FIRST_READ_PATIENCE`], for large requests.
 pub const LARGE_PATIENCE: f64 = 0.6;
 /// A disk that finishes nothing for this share has stalled, and waits are timed from when it resumes.
 pub const STALL_PATIENCE: f64 = 0.1;
 /// The disk then keeps so many first reads, and so many windows each of gets and of puts. Fewer would
 /// leave it idle at times, and more would only wait.
 pub const FIRST_READ_DEPTH: u64 = 16;
+/// The same as [`FIRST_READ_DEPTH`], for large requests.
 pub const LARGE_DEPTH: u64 = 8;
 /// With so many windows of puts, it refuses gets to get through them.
 pub const PILED_WRITES: u64 = 24;
@@ -94,6 +96,7 @@ pub const GIVE_WAY_DEPTH: u64 = 4;
 pub const DISK_SHED_TIME: Duration = ms(1000);
 /// For this long after that it begins again so many times sooner, as a lull need not be the end.
 pub const RELAPSE_TIME: Duration = ms(10_000);
+/// See [`RELAPSE_TIME`].
 pub const RELAPSE_HASTE: u32 = 3;
 /// The commit of a streamed body counts as so many windows, which is about their mean.
 pub const BODY_WINDOWS: u64 = 3;
@@ -108,6 +111,7 @@ pub const PROMISE_TIME: Duration = ms(100);
 /// puts that go on would fill the rest. It first bears that for so long, as a small area is often
 /// full for a moment.
 pub const SHED_BACKLOG_PERCENT: u8 = 80;
+/// See [`SHED_BACKLOG_PERCENT`].
 pub const BACKLOG_PATIENCE: Duration = ms(2000);
 /// Small puts ask their disks too for so long after one was late. Room comes by the extent, so with less
 /// they would pile up again between two.
@@ -190,6 +194,7 @@ pub const INTAKE_SECONDS: u64 = 16;
 /// Copies that pass through a log on flash may fill it up to this backlog. They must yield well before
 /// puts are refused. That room counts so many times as slack, as flash is emptied all the time.
 pub const INTAKE_BACKLOG_PERCENT: u8 = 50;
+/// See [`INTAKE_BACKLOG_PERCENT`].
 pub const FLASH_SLACK_WEIGHT: u64 = 2;
 /// It takes in this much with no slack at all, so that a rebuild ends even on an overloaded disk.
 pub const LEAST_INTAKE_BYTES_PER_SECOND: u64 = 256 << 10;

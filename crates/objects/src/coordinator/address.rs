@@ -18,6 +18,7 @@ pub struct Address {
 }
 
 impl Address {
+    /// That of `bucket`, as the map has it now.
     pub fn of(bucket: &Bucket) -> Self {
         Self { id: bucket.id, had_come_back: bucket.in_doubt }
     }

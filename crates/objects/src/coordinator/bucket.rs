@@ -118,6 +118,7 @@ impl Coordinator {
         if listing.entries.is_empty() { Ok(()) } else { Err(Error::BucketNotEmpty) }
     }
 
+    /// Makes a change to the map that a client has asked for.
     pub async fn change(self: &Arc<Self>, change: Change) -> Result<Arc<Map>, Error> {
         self.await_turn_to_fence(&change).await?;
         let made = if change.reshapes() || change.sets_a_privilege() {

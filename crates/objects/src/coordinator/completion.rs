@@ -65,6 +65,7 @@ impl Coordinator {
         self.abort(key::object(bucket, name)?, id).await.map_err(unconditional)
     }
 
+    /// Ends an upload without an object.
     pub async fn abort(self: &Arc<Self>, key: Key, id: UploadId) -> Result<(), Error> {
         let mut proposer = Proposer::prepare(self, &key).await?;
         let upload = key::upload_for(&key, id);

@@ -20,6 +20,7 @@ use crate::{Coordinator, Error};
 pub type Copies = Mutex<Vec<Weak<RunningCopy>>>;
 
 /// It counts until it is dropped.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct RunningCopy {
     disks: Vec<DiskId>,
     pub due_bytes: AtomicU64,

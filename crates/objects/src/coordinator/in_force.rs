@@ -50,6 +50,7 @@ pub struct Barriers {
 }
 
 impl Barriers {
+    /// With none passed yet.
     pub fn new(node: &Node) -> Self {
         Self {
             passed: AtomicU64::new(0),

@@ -34,6 +34,7 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
+    /// That of `node`.
     pub fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
         let (barriers, copies) = (in_force::Barriers::new(&node), Default::default());
         Arc::new(Self {

@@ -116,6 +116,7 @@ impl Coordinator {
 }
 
 impl Put {
+    /// Begins a put. A bad `key` is reported once the put is used.
     pub fn new(
         coordinator: &Arc<Coordinator>,
         bucket: &Bucket,

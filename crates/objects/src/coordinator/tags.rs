@@ -117,6 +117,7 @@ impl Coordinator {
         Ok((object, None))
     }
 
+    /// The tags of `object` that are stored apart from it.
     pub async fn tags_apart(
         self: &Arc<Self>,
         key: &Key,

@@ -16,6 +16,7 @@ impl LateArrivals {
         spans.map(|it| it.arrived_ms).max().unwrap_or(0)
     }
 
+    /// Takes any later arrival to have been at `now_ms`.
     pub fn cap_at(&mut self, now_ms: u64) {
         self.spans.iter_mut().for_each(|it| it.arrived_ms = it.arrived_ms.min(now_ms));
     }
@@ -44,6 +45,7 @@ impl LateArrivals {
 }
 
 impl Arrival {
+    /// One span over both, with the later arrival.
     pub fn join(self, other: Self) -> Self {
         Self {
             first_ms: self.first_ms.min(other.first_ms),

@@ -49,6 +49,7 @@ pub async fn read<N: Note<Name = ()>>(store: &Handle) -> Result<Option<N>, Error
     read_one(store, &()).await
 }
 
+/// The note of this kind with this `name`.
 pub async fn read_one<N: Note>(store: &Handle, name: &N::Name) -> Result<Option<N>, Error> {
     store.note(N::key(name)).await?.as_ref().map(decode).transpose()
 }

@@ -105,6 +105,7 @@ impl RestoreGuard {
         }
     }
 
+    /// Saves newer maps in the archive, for as long as the node runs.
     pub async fn keep_archive(&self) {
         let job = self.node.job("save-map", None, "times");
         let mut epoch = Epoch(0);

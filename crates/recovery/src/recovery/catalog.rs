@@ -52,11 +52,13 @@ struct Held {
 }
 
 impl Catalog {
+    /// That of the disk with this `store`.
     pub fn new(node: Arc<Node>, store: Handle) -> Self {
         let (flushed, synced, level, left) = Default::default();
         Self { node, store, flushed, synced, level, left }
     }
 
+    /// Whether the entry of `bucket` has been flushed.
     pub fn has(&self, bucket: BucketId) -> bool {
         self.flushed.read().contains(&bucket)
     }

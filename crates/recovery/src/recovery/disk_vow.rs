@@ -29,6 +29,7 @@ pub struct DiskVow {
 }
 
 impl DiskVow {
+    /// What the disk with this `store` has vowed to.
     pub async fn read(store: &Handle) -> Result<Landmark, Error> {
         Ok(Vow::read(store).await?.landmark)
     }

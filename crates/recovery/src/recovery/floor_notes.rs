@@ -126,6 +126,7 @@ pub struct FloorNotes {
 }
 
 impl FloorNotes {
+    /// Those of the disk with this `store`. They are read when they are first needed.
     pub fn new(node: Arc<Node>, store: Handle) -> Self {
         Self { node, store, table: OnceCell::new(), writing: Default::default() }
     }

@@ -19,6 +19,7 @@ use crate::{Archive, Runtime};
 type Counts = BTreeMap<DiskId, u64>;
 type Outcome = Result<(), String>;
 
+/// Keeps in the archive how often each of the node's disks has flushed.
 pub struct FlushNotes {
     archive: Arc<dyn Archive>,
     runtime: Arc<dyn Runtime>,
@@ -40,6 +41,7 @@ struct Save {
 }
 
 impl FlushNotes {
+    /// With no count yet.
     pub fn new(archive: Arc<dyn Archive>, runtime: Arc<dyn Runtime>) -> Arc<Self> {
         Arc::new(Self { archive, runtime, state: Mutex::default() })
     }

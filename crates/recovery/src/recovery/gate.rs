@@ -32,6 +32,7 @@ pub struct Gate {
 }
 
 impl Gate {
+    /// That of one opening of `disk`.
     pub fn new(
         guard: Arc<RestoreGuard>,
         disk: DiskId,

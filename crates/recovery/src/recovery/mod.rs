@@ -58,6 +58,7 @@ use crate::single_flight::SingleFlight;
 use crate::{Instant, Node, Upkeep};
 
 /// A node's archive, and how far it is known to go.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct RestoreGuard {
     this: Weak<Self>,
     node: Arc<Node>,
@@ -131,10 +132,12 @@ impl RestoreGuard {
         })
     }
 
+    /// The epoch up to which this node has vowed to the map's history.
     pub fn vowed(&self) -> Epoch {
         Epoch(self.vowed.load(SeqCst))
     }
 
+    /// What the archived map has as ratified.
     pub fn secured(&self) -> Epoch {
         Epoch(self.secured.load(SeqCst))
     }

@@ -13,10 +13,12 @@ use crate::jobs::Blocker;
 /// makes.
 const REST_PER_NODE: Duration = Duration::from_micros(200);
 
+/// What an operator is told while too few nodes answer for a ratification.
 pub const NO_MAJORITY: &str = "most nodes must answer before partitions can move, or disks or buckets \
                            be added; start them, or declare the disks of dead ones lost";
 
 impl RestoreGuard {
+    /// Has changes of the map ratified, for as long as it runs.
     pub async fn keep_ratifying(&self) {
         let (follower, job) = (&self.node.follower, self.node.job("ratify", None, "times"));
         loop {
@@ -56,6 +58,7 @@ impl RestoreGuard {
         self.upkeep.retry_after * (4 + self.node.env.runtime.random() as u32 % spread.max(1))
     }
 
+    /// Why a change is not being ratified, if one is stuck.
     pub fn ratification_problem(&self) -> Option<String> {
         let stuck = self.lacks_majority.load(Relaxed) && self.node.map().awaits_ratification();
         stuck.then(|| NO_MAJORITY.into())

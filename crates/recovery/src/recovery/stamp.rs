@@ -18,6 +18,7 @@ use super::DiskVow;
 use crate::Node;
 use crate::notes::{self, StampNote};
 
+/// A count on a disk that the map also has, by which a disk that has gone back is noticed.
 pub struct Stamp {
     count: Mutex<u64>,
     /// Where the node's map was when it was last raised before this opening, or the disk's vow if
@@ -35,6 +36,7 @@ pub struct Stamp {
 }
 
 impl Stamp {
+    /// That of the disk with this `store`.
     pub async fn read(store: &Handle) -> Result<Self, Error> {
         let new = StampNote { notes_floors_since: Some(Epoch(1)), ..StampNote::default() };
         let StampNote { count, landmark, notes_floors_since, notes_acceptances } =
@@ -56,6 +58,7 @@ impl Stamp {
         self.notes_since.get().is_none()
     }
 
+    /// How far it has been raised.
     pub fn count(&self) -> u64 {
         *self.count.lock()
     }

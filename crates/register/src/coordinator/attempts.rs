@@ -13,11 +13,14 @@ use crate::{Error, Registers, key};
 /// Whether a request may go on in a bucket that is about to be removed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Access {
+    /// It only reads.
     Read,
+    /// It writes.
     Write,
 }
 
 /// The attempts of one step of a request. Each runs in a single epoch.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Attempts<'a> {
     coordinator: &'a Arc<Registers>,
     pub retries: Retries<'a>,
@@ -26,6 +29,7 @@ pub struct Attempts<'a> {
 }
 
 impl<'a> Attempts<'a> {
+    /// Attempts that end after `limit`.
     pub fn new(coordinator: &'a Arc<Registers>, limit: Duration) -> Self {
         Self { coordinator, retries: Retries::new(&coordinator.node, limit), closed: None }
     }

@@ -51,6 +51,7 @@ pub struct StragglerWait<'a> {
 }
 
 impl<'a> StragglerWait<'a> {
+    /// Begins once a quorum has answered, which took `quorum_took`.
     pub fn new(coordinator: &'a Arc<Registers>, quorum_took: Duration, deadline: Instant) -> Self {
         let (node, now) = (&coordinator.node, coordinator.node.now());
         let backlog_wait = node.admission.reads.backlog_wait(now);

@@ -18,6 +18,7 @@ use crate::{Instant, Node};
 
 /// Why a call was made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Purpose {
     Vote,
     Open,
@@ -41,6 +42,7 @@ impl Purpose {
 /// What happened next.
 #[expect(clippy::large_enum_variant, reason = "the large one is the usual one")]
 pub enum CallEvent {
+    /// A seat has answered.
     Answer(Seat, Response),
     /// A read has taken so long that another member should be asked. It may still be answered.
     Late,
@@ -59,6 +61,7 @@ struct Flight {
 
 /// Runs in its request's own task and on one timer, and tells [`crate::policy::DiskHealth`] what it
 /// sees.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Calls {
     pub node: Arc<Node>,
     pub route: Route,
@@ -69,6 +72,7 @@ pub struct Calls {
 }
 
 impl Calls {
+    /// With no call made yet.
     pub fn new(node: &Arc<Node>, route: Route) -> Self {
         Self { node: node.clone(), route, flights: SmallVec::new(), timer: None, tops: None }
     }
@@ -102,6 +106,7 @@ impl Calls {
         hedge::delay(config, others, admission.reads.backlog_wait(now))
     }
 
+    /// That of the disk in `seat`.
     pub fn breaker(&self, seat: Seat, cost: Cost) -> &CircuitBreaker {
         self.node.health.breaker(self.route.disks[seat].disk, cost)
     }
@@ -121,6 +126,7 @@ impl Calls {
         self.tops.as_ref().and_then(|it| it.register_of(version)).unwrap_or(key)
     }
 
+    /// Whether every call has been answered.
     pub fn is_idle(&self) -> bool {
         self.flights.is_empty()
     }
@@ -162,6 +168,7 @@ impl Calls {
         poll_fn(|context| Poll::Ready(self.poll_answer(context))).await
     }
 
+    /// Waits for an answer or a timer, until `alarm` at the latest.
     pub async fn next(&mut self, alarm: Instant) -> CallEvent {
         poll_fn(|context| match self.poll_answer(context) {
             Some(answer) => Poll::Ready(answer),

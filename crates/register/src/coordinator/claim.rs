@@ -48,6 +48,7 @@ use crate::{Error, Instant, ObjectInfo, Registers, Sender, VersionId};
 
 /// What is to happen, all or nothing.
 #[derive(Debug, Clone)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Claim {
     pub write: Option<Write>,
     /// The multipart upload that ends, after the write.
@@ -59,6 +60,7 @@ pub struct Claim {
 }
 
 impl Claim {
+    /// A claim that changes nothing.
     pub const NOTHING: Self =
         Self { write: None, ends: None, body: Source::Nothing, size_bytes: 0, expiry: None };
 }
@@ -89,6 +91,7 @@ fn patience(coordinator: &Registers, removes: &[VersionId]) -> Duration {
 }
 
 /// Holds a ballot under which no earlier claim is unfinished.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Proposer<'a> {
     coordinator: &'a Arc<Registers>,
     /// That of the null version, which stands for the name.

@@ -48,6 +48,7 @@ impl Registers {
         self.guard.reopen_bucket(bucket, closing).await.or(Err(Error::Unavailable))
     }
 
+    /// The map as the registry has it now.
     pub async fn latest_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
         self.node.refresh_paced().await.ok_or(Error::Unavailable)
     }

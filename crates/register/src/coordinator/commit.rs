@@ -24,6 +24,7 @@ use crate::{Error, Instant, Registers, Sender};
 /// Whether a commit is sent again when its partition changes epoch.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Resend {
+    /// In any epoch, with nothing done first.
     Freely,
     /// The voters of the new epoch must first know of it, in case it fails there.
     OnceReserved,
@@ -32,6 +33,7 @@ pub enum Resend {
 }
 
 impl Resend {
+    /// For a write of `key` that has no condition.
     pub fn of_plain_write(key: &Key) -> Self {
         if key::has_tracked_writes(key) { Self::OnceReserved } else { Self::Freely }
     }

@@ -248,6 +248,7 @@ fn check_current(condition: &Condition<'_>, current: Option<ObjectInfo>) -> Resu
     check(condition, current).or(Err(Error::ConditionFailed { exists }))
 }
 
+/// Fails unless what was `found` meets the `condition`.
 pub fn check(condition: &Condition<'_>, found: Option<ObjectInfo>) -> Result<(), Error> {
     let unmet = Error::ConditionFailed { exists: found.is_some() };
     condition(found.as_ref()).then_some(()).ok_or(unmet)

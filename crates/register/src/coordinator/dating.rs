@@ -43,6 +43,7 @@ pub struct Dating {
 }
 
 /// An object that has its date.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Dated {
     pub attributes: Attributes,
     /// When it was made: its date, unless the key's past has pushed that far ahead. It is not known
@@ -58,6 +59,7 @@ struct Choice {
 }
 
 impl Dating {
+    /// Takes in the clock and the dates of one voter.
     pub fn note_vote(&mut self, calls: &Calls, seat: Seat, wall_ms: u64, dates: Dates) {
         self.note_dates(dates);
         let (disks, voter) = (&calls.route.disks, calls.route.disks[seat].node);

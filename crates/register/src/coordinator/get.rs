@@ -39,12 +39,14 @@ pub struct Object {
 /// What a read is of.
 #[derive(Clone)]
 pub enum Subject {
+    /// Just this register.
     Register(Key),
     /// Whichever version is current, of the name whose null version is here.
     Current(Key),
 }
 
 impl Subject {
+    /// What a client means by an address in `bucket`.
     pub fn of(bucket: &Bucket, Address { name, version_id }: Address) -> Result<Self, Error> {
         let null = key::stored(bucket, name)?;
         Ok(match version_id {
@@ -55,6 +57,7 @@ impl Subject {
         })
     }
 
+    /// The register, or else the name's null version.
     pub fn key(&self) -> &Key {
         let (Self::Register(key) | Self::Current(key)) = self;
         key
@@ -135,6 +138,7 @@ impl Registers {
         Some(salvaged)
     }
 
+    /// Opens the object in one register.
     pub async fn open(self: &Arc<Self>, key: Key, read: Read) -> Result<Object, Error> {
         self.open_subject(&Subject::Register(key), read).await
     }
@@ -242,6 +246,7 @@ impl Registers {
         self.read_quorum(key, Goal::Stat).await?.certain(possibly_stale)
     }
 
+    /// The metadata of the object in one register, if it has one.
     pub async fn metadata(self: &Arc<Self>, key: Key) -> Result<Option<Bytes>, Error> {
         match self.open(key, ByteRange::Nothing.into()).await {
             Err(Error::NoSuchKey) => Ok(None),
@@ -322,6 +327,7 @@ impl Registers {
 }
 
 impl Finding {
+    /// A `holding` that is known otherwise than from a quorum's read.
     pub fn of(key: Key, route: Route, holding: Holding) -> Self {
         Self { key, route, holding, is_unanimous: false, source: None, dating: Default::default() }
     }

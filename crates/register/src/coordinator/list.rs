@@ -41,6 +41,7 @@ const CALL_BYTES: usize = 4096;
 
 /// Which keys to list.
 #[derive(Clone)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Scope {
     pub range: Range<Key>,
     pub folding: Option<Folding>,
@@ -83,8 +84,11 @@ impl Reach {
 
 type Filter = dyn Fn(&Parsed) -> bool + Send + Sync;
 
+/// One line of a listing.
 pub enum Item {
+    /// An object.
     Entry(Key, ObjectInfo),
+    /// A common prefix.
     Prefix(Key),
 }
 
@@ -149,6 +153,7 @@ impl Scope {
         self.filter.as_ref().is_some_and(|shows| Parsed::of(key).is_some_and(|it| !shows(&it)))
     }
 
+    /// The prefix that `key` is rolled up into, if any.
     pub fn common_prefix<'a>(&self, key: &'a [u8]) -> Option<&'a [u8]> {
         self.folding.as_ref()?.prefix(key)
     }

@@ -49,6 +49,7 @@ use crate::{Instant, Node, RestoreGuard};
 ///
 /// Every request counts references to it, which must not be on a cache line with what they read.
 #[repr(align(128))]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Registers {
     pub node: Arc<Node>,
     pub guard: Arc<RestoreGuard>,
@@ -68,6 +69,7 @@ pub struct Registers {
 }
 
 impl Registers {
+    /// Those of `node`.
     pub fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
         let committed = committed::Committed::new(node.config.cache_bytes);
         Arc::new(Self {

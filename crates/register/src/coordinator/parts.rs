@@ -14,6 +14,7 @@ const DELETES_AT_ONCE: usize = 16;
 pub(super) const SEARCHES_AT_ONCE: usize = 8;
 
 impl Registers {
+    /// Up to `limit` of an upload's parts, with numbers above `after`.
     pub async fn parts(
         self: &Arc<Self>,
         upload: &Key,
@@ -41,6 +42,7 @@ impl Registers {
         Ok(())
     }
 
+    /// Removes the parts, if the upload is seen to have ended.
     pub async fn remove_parts_if_orphaned(self: &Arc<Self>, upload: Key) {
         if self.stat(&upload, false).await == Ok(None) {
             self.remove_parts(&upload).await;

@@ -30,6 +30,7 @@ use crate::{Error, Instant, Registers, key};
 /// How often a body is begun again: enough for each of its disks to restart in turn.
 const NEW_STARTS: usize = MAX_SEATS;
 
+/// Sends the body of a large put to its members, window by window.
 pub struct PutStream {
     coordinator: Arc<Registers>,
     calls: Calls,
@@ -60,6 +61,7 @@ pub struct PutStream {
 }
 
 impl PutStream {
+    /// Begins a body of `size_bytes` for `key`.
     pub async fn new(
         coordinator: &Arc<Registers>,
         key: &Key,
@@ -102,6 +104,7 @@ impl PutStream {
         })
     }
 
+    /// Whether the members' leases would soon run out for lack of windows.
     pub fn needs_renewal(&self) -> bool {
         self.calls.node.now() - self.last_push > self.calls.node.config.lease / 4
     }

@@ -30,6 +30,7 @@ use crate::{ByteRange, Config, Instant, Registers, key};
 
 /// What is to be learned.
 #[derive(Debug, Clone, Copy)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Goal {
     /// How high a new version must be, from voters that each make the reservation. Nothing is shown,
     /// so nothing is written back.
@@ -41,6 +42,7 @@ pub enum Goal {
 }
 
 /// What a read may answer with.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Finding {
     /// The register that it is of.
     pub key: Key,
@@ -76,6 +78,7 @@ struct Asked {
     wait: Option<Duration>,
 }
 
+/// One attempt to learn from a quorum what a register holds.
 pub struct QuorumRead<'a> {
     coordinator: &'a Arc<Registers>,
     key: &'a Key,
@@ -105,6 +108,7 @@ pub struct QuorumRead<'a> {
 }
 
 impl<'a> QuorumRead<'a> {
+    /// One that gives up at the `deadline`.
     pub fn new(
         coordinator: &'a Arc<Registers>,
         route: Route,
@@ -145,6 +149,7 @@ impl<'a> QuorumRead<'a> {
         }
     }
 
+    /// Asks the members, until what they answer may be shown.
     pub async fn run(&mut self) -> Result<Finding, Refusal> {
         if let (Goal::Contents { range, cached: None }, Some(&first)) =
             (self.goal, self.order.first())

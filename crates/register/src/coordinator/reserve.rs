@@ -22,6 +22,7 @@ use crate::{Error, Position, Registers, key};
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// What a quorum said on reserving a counter.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Reserved {
     pub epoch: Epoch,
     /// No higher counter had been reserved or written in that epoch.
@@ -37,6 +38,7 @@ impl Reserved {
         self.highest.checked_add(1).ok_or(Error::Damaged)
     }
 
+    /// The version with this `counter` and `writer`, in the epoch of the reservation.
     pub fn version(&self, counter: u64, writer: u64) -> Version {
         Version { epoch: self.epoch.0, counter, writer, step: 0, born: Birth::new(self.epoch.0) }
     }

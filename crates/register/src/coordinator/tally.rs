@@ -17,6 +17,7 @@ use crate::route::{MAX_SEATS, Route, Seat};
 /// What a disk has under a key. Absence is older than every version.
 pub type Holding = Option<Stat>;
 
+/// The version of what is held, if anything is.
 pub fn version(holding: &Holding) -> Option<Version> {
     holding.map(|stat| stat.version)
 }
@@ -26,6 +27,7 @@ pub fn version(holding: &Holding) -> Option<Version> {
 pub struct Tally([Option<[Holding; 2]>; MAX_SEATS]);
 
 impl Tally {
+    /// Takes in an answer.
     pub fn record(&mut self, seat: Seat, holding: Holding) {
         let [oldest, newest] = self.0[seat].get_or_insert([holding; 2]);
         if version(&holding) < version(oldest) {
@@ -35,6 +37,7 @@ impl Tally {
         }
     }
 
+    /// Whether `seat` has given any answer.
     pub fn has_answered(&self, seat: Seat) -> bool {
         self.0[seat].is_some()
     }

@@ -25,6 +25,7 @@ use crate::{Body, ByteRange, key};
 /// How many changes of epoch one copy follows before it leaves the retrying to its caller.
 const MAX_EPOCHS: usize = 8;
 
+/// Hands a finished copy to the store.
 pub type Submit = Box<dyn FnOnce(&Handle) -> Pending<Written> + Send>;
 
 type Commit = Box<dyn FnOnce(&Handle, Header) -> Pending<Written> + Send>;

@@ -13,6 +13,7 @@ pub(super) const MAX_KEYS: usize = 100_000;
 
 /// The keys that await repair.
 #[derive(Default)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Damage {
     pub keys: Mutex<BTreeSet<Key>>,
     pub reported: Notify,
@@ -21,6 +22,7 @@ pub struct Damage {
 }
 
 impl Damage {
+    /// Whether this damaged value is being withheld.
     pub fn withholds(&self, key: &Key, stat: &Stat) -> bool {
         stat.is_damaged() && self.withheld.lock().get(key) == Some(&stat.version)
     }

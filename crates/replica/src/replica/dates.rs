@@ -27,6 +27,7 @@ const NOTABLE_LEAD_S: u64 = 60;
 /// Read from the disk when it is first needed.
 pub type DateNotes = OnceCell<Notes>;
 
+/// The dates of deleted objects that a disk keeps.
 pub struct Notes {
     table: RwLock<DateTable>,
     saving: Mutex<Saving>,

@@ -26,6 +26,7 @@ struct Writer {
     called: Arc<Notify>,
 }
 
+/// For each key, the queue of its conditional writers.
 #[derive(Default)]
 pub struct Locks(Mutex<BTreeMap<Key, VecDeque<Writer>>>);
 
@@ -52,6 +53,7 @@ impl Locks {
         Ok((place > 0).then(|| queue[place].called.clone()))
     }
 
+    /// Takes the writer with this `lease` out of the queue of `key`.
     pub fn leave(&self, key: &Key, lease: LeaseId) {
         self.keep(key, |writer| writer.lease != lease);
     }

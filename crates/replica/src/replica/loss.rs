@@ -22,19 +22,19 @@ use crate::route::{Route, Seat};
 use crate::{Body, key, pieces};
 
 /// What is left to do about a partial write.
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Voiding {
+    /// Nothing.
     Done,
     /// A coordinator must write the key's value again, as a conditional write. The other members have
     /// `least` or later.
-    Rewrite {
-        above: Version,
-        least: Option<Version>,
-    },
+    Rewrite { above: Version, least: Option<Version> },
 }
 
 /// What a round has made of a version that it could not copy.
 #[derive(PartialEq)]
 pub enum Unreadable {
+    /// It is recorded as lost.
     Loss,
     /// It has been passed over. Until its holder has made it void, it may yet be read and spread.
     PartialWrite,

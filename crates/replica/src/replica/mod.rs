@@ -45,6 +45,7 @@ use crate::turns::Turns;
 use crate::{Node, RestoreGuard, key};
 
 /// A disk that this node serves.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Replica {
     /// Which disk.
     pub disk: DiskId,
@@ -87,6 +88,7 @@ pub struct Replica {
 }
 
 impl Replica {
+    /// That of one opening of `disk`.
     pub fn new(node: &Arc<Node>, guard: &Arc<RestoreGuard>, disk: DiskId, store: Handle) -> Self {
         let catalog = Arc::new(Catalog::new(node.clone(), store.clone()));
         Self {

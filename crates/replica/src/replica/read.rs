@@ -48,6 +48,7 @@ impl BackgroundOpens {
         BackgroundOpen(self, key.clone())
     }
 
+    /// Answers whether `key` is being opened.
     pub fn confirm(&self, key: &Key) -> Response {
         self.0.lock().contains(key).then_some(Reply::Done).ok_or(Refusal::Missing)
     }
@@ -336,6 +337,7 @@ impl Handler<'_> {
 }
 
 impl Opened {
+    /// For a client's read that is to leave nothing in the cache.
     pub fn uncached(key: Key, reader: Reader) -> Self {
         Self {
             key,

@@ -45,6 +45,7 @@ impl Replica {
         stats
     }
 
+    /// Keeps so much room for delete markers, up to a fixed share of the disk.
     pub fn keep_for_markers(&self, bytes: u64) {
         self.marker_bytes.store(bytes.min(self.store.capacity_bytes() / MARKERS_SHARE), Relaxed);
     }
@@ -67,6 +68,7 @@ impl Replica {
         })
     }
 
+    /// The room that puts must leave, for deletes and the like.
     pub fn headroom_bytes(&self, config: &Config) -> u64 {
         (self.store.capacity_bytes() / HEADROOM_SHARE).max(HEADROOM_WINDOWS * config.window_bytes)
     }

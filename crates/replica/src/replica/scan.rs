@@ -19,7 +19,9 @@ const TIME_SHARE: u32 = 8;
 /// What becomes of the names that show no object.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Hidden {
+    /// They are in the page.
     Shown,
+    /// They are not.
     LeftOut,
 }
 

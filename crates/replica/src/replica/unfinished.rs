@@ -36,6 +36,7 @@ use crate::{Instant, VersionId, key};
 /// Twice as many as the calls that may wait for one disk.
 const MAX_KEYS: usize = 16_384;
 
+/// The plain writes that have been reserved here, and not seen to end.
 #[derive(Default)]
 pub struct UnfinishedWrites(Mutex<Table>);
 

@@ -26,6 +26,7 @@ const PARTS_AT_ONCE: usize = 4;
 /// A streamed put.
 pub type Incoming = Arc<Stream>;
 
+/// What has arrived of a streamed put.
 #[derive(Default)]
 pub struct Stream {
     /// Locked through each append, so a duplicate waits for its original.

@@ -76,6 +76,7 @@ pub enum StartError {
 }
 
 /// A [`Node`] with its disks and their upkeep.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Host {
     pub name: String,
     pub(super) process: ProcessId,
@@ -323,14 +324,17 @@ impl Host {
         self.seen_by_disks.lock().values().any(|&seen| !map.has_passed(seen))
     }
 
+    /// That of its node.
     pub fn id(&self) -> NodeId {
         self.node.id
     }
 
+    /// Holds its node's map.
     pub fn follower(&self) -> &Follower {
         &self.node.follower
     }
 
+    /// By its node's clock.
     pub async fn sleep(&self, duration: Duration) {
         self.node.env.runtime.sleep(duration).await;
     }

@@ -11,6 +11,7 @@ use crate::message::{Answer, Question, Refusal};
 use crate::pieces;
 
 impl Host {
+    /// Answers a peer. Listings take only the processor's time that clients leave.
     pub async fn answer(self: Arc<Self>, question: Question) -> Result<Answer, Refusal> {
         match question.is_listing() {
             true => self.node.in_background(self.answer_now(question)).await,
@@ -200,6 +201,7 @@ impl Host {
         self.node.ask_within(self.upkeep.peer_timeout, node, question).await
     }
 
+    /// Asks a peer. `None` if it refuses, or does not answer in time.
     pub async fn ask(&self, node: NodeId, question: Question) -> Option<Answer> {
         self.node.ask_within(self.upkeep.work_timeout(), node, question).await
     }

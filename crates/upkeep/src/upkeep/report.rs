@@ -181,6 +181,7 @@ impl Host {
         Diagnosis { troubles, warnings: problems, ..Diagnosis::default() }
     }
 
+    /// The state of this node and its disks, for the controller and operators.
     pub fn report(&self) -> NodeReport {
         let serving: Vec<_> = self.serving.lock().values().cloned().collect();
         let mut problems: Vec<_> = self.shortfall.lock().iter().cloned().collect();

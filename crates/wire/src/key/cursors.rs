@@ -24,6 +24,7 @@ pub struct KeyCursor {
 }
 
 impl KeyCursor {
+    /// One that is to go through `rest`.
     pub fn new(rest: Range<Key>) -> Self {
         Self { ready: VecDeque::new(), rest }
     }
@@ -41,14 +42,17 @@ impl KeyCursor {
         Ok(())
     }
 
+    /// The next entry.
     pub fn front(&self) -> Option<&(Key, Stat)> {
         self.ready.front()
     }
 
+    /// Takes the next entry.
     pub fn pop(&mut self) -> Option<(Key, Stat)> {
         self.ready.pop_front()
     }
 
+    /// Passes over all before `start`.
     pub fn skip_to(&mut self, start: Key) {
         while self.ready.pop_front_if(|(key, _)| *key < start).is_some() {}
         self.rest.start = start.max(self.rest.start.clone());
@@ -73,6 +77,7 @@ pub struct VersionCursor {
 }
 
 impl VersionCursor {
+    /// One that is to go through all versions of these names.
     pub fn new(names: Range<Key>) -> Self {
         Self { stored: KeyCursor::new(versions_in(&names)), names, stem: KeyCursor::default() }
     }
@@ -129,10 +134,12 @@ impl VersionCursor {
         (0..shared_bytes).find_map(stem).or_else(|| ahead.filter_map(stem).min_by_key(Key::len))
     }
 
+    /// The next version.
     pub fn front(&self) -> Option<&(Key, Stat)> {
         self.stem.front().or(self.stored.front())
     }
 
+    /// Takes the next version.
     pub fn pop(&mut self) -> Option<(Key, Stat)> {
         self.stem.pop().or_else(|| self.stored.pop())
     }

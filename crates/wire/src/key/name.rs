@@ -17,9 +17,11 @@ pub enum Purpose {
     Find,
     /// A write gets its mode only with its version, and must then pass [`check_mode`] too.
     Write,
+    /// To begin an upload in parts.
     BeginUpload,
 }
 
+/// The key for `name`, unless the name will not do for this `purpose`.
 pub fn checked(bucket: &Bucket, kind: Kind, name: &str, purpose: Purpose) -> Result<Key, Error> {
     if name.len() > MAX_KEY_BYTES {
         return Err(Error::KeyTooLong);

@@ -57,6 +57,7 @@ pub fn top(null: &Key) -> Key {
     register(null, VersionId::Own(Position::TOP))
 }
 
+/// Whether `key` stands for its name's top, and not for a version.
 pub fn is_top(key: &[u8]) -> bool {
     version_id(key) == VersionId::Own(Position::TOP)
 }

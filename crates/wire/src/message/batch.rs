@@ -17,14 +17,17 @@ pub const BATCH_REQUESTS: usize = 128;
 pub struct BatchedAnswer(Bytes);
 
 impl BatchedAnswer {
+    /// Encodes `response`, which must have no blocks.
     pub fn new(response: Response) -> Self {
         Self(response.encode().header)
     }
 
+    /// Its length when encoded.
     pub fn size_bytes(&self) -> usize {
         self.0.len()
     }
 
+    /// Decodes it.
     pub fn into_response(self) -> Response {
         Response::decode(Frame { header: self.0, payload: Vec::new() })
             .ok_or(Refusal::Unreachable)?

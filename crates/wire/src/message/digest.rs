@@ -13,18 +13,22 @@ pub const SLICES: usize = 256;
 pub struct Digest(u64);
 
 impl Digest {
+    /// That of all the `slices` together.
     pub fn sum(slices: &[Self]) -> Self {
         Self(slices.iter().fold(0, |sum, digest| sum.wrapping_add(digest.0)))
     }
 
+    /// Takes in the entries of `other`.
     pub fn add(&mut self, other: Self) {
         self.0 = self.0.wrapping_add(other.0);
     }
 
+    /// To add this takes the entries out again.
     pub fn negated(self) -> Self {
         Self(self.0.wrapping_neg())
     }
 
+    /// That of one entry.
     pub fn of(key_hash: u64, version: Version) -> Self {
         let fields = version.to_words();
         Self(xxh3_64_with_seed(fields.map(u64::to_le_bytes).as_flattened(), key_hash))
@@ -33,6 +37,7 @@ impl Digest {
 
 /// The digest of a whole partition, without its tombstones below `horizon`.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Root {
     pub partition: PartitionId,
     pub horizon: Epoch,
@@ -47,24 +52,30 @@ pub type Selection = Vec<(PartitionId, Slices)>;
 pub struct Slices(pub [u64; SLICES / 64]);
 
 impl Slices {
+    /// Every slice.
     pub const ALL: Self = Self([u64::MAX; SLICES / 64]);
 
+    /// Whether it has no slice.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
     }
 
+    /// How many slices it has.
     pub fn count(&self) -> usize {
         self.0.iter().map(|word| word.count_ones() as usize).sum()
     }
 
+    /// Whether it has `slice`.
     pub fn cover(&self, slice: usize) -> bool {
         self.0[slice / 64] & 1 << (slice % 64) != 0
     }
 
+    /// Adds `slice`.
     pub fn insert(&mut self, slice: usize) {
         self.0[slice / 64] |= 1 << (slice % 64);
     }
 
+    /// Takes out the slices of `others`.
     pub fn remove_all(&mut self, others: Self) {
         self.0.iter_mut().zip(others.0).for_each(|(word, other)| *word &= !other);
     }

@@ -17,6 +17,7 @@ pub struct Lease {
 }
 
 impl Lease {
+    /// One that does nothing when it is dropped.
     pub fn new(id: LeaseId) -> Self {
         Self { id, release: None }
     }

@@ -19,6 +19,7 @@ pub fn require(level: Level, active: impl FnOnce() -> Level) -> Result<(), Refus
 }
 
 impl Request {
+    /// The feature level from which it may be sent.
     pub fn level(&self) -> Level {
         match self {
             Self::Replica(_, op) => op.level(),
@@ -138,6 +139,7 @@ impl Question {
     }
 }
 
+/// The feature level from which `response` may be sent.
 pub fn of_response(response: &Response) -> Level {
     response.as_ref().map_or_else(Refusal::level, Reply::level)
 }

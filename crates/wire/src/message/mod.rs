@@ -45,6 +45,7 @@ const SMALL_LANE_KEYS: usize = 16;
 
 /// A request, who makes it, and whom it is for.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Call {
     pub from: NodeId,
     /// Its address may have passed to another node, which must not be counted in its place.
@@ -87,7 +88,9 @@ impl Call {
     }
 }
 
+/// What one node asks of another.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Request {
     /// For the replica on one disk.
     Replica(Target, Op),
@@ -119,6 +122,7 @@ pub enum Request {
 
 /// Which disk is asked, and under which map.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Target {
     pub disk: DiskId,
     /// The epoch of the key's partition. Only a replica in this very epoch may answer.
@@ -129,6 +133,7 @@ pub struct Target {
 }
 
 impl Request {
+    /// The lane of the connection that it travels in.
     pub fn lane(&self) -> Lane {
         match self {
             Self::Replica(_, op) => op.lane(),

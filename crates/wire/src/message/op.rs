@@ -17,6 +17,7 @@ use crate::deleted_dates::DeletedDates;
 
 /// What a replica is asked.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Op {
     /// The key's durable version, from memory. Gives [`Reply::Stat`].
     Stat { key: Key },
@@ -114,6 +115,7 @@ impl Op {
 
 /// What a voter is asked to reserve.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Reservation {
     /// The version of a plain write, in the epoch of the call.
     Write { counter: u64, writer: u64 },
@@ -135,6 +137,7 @@ pub enum Opener {
     },
     /// A stream or a copy that a client waits for.
     Foreground,
+    /// A copy that no client waits for.
     Background,
 }
 
@@ -146,8 +149,11 @@ impl From<Priority> for Opener {
 
 /// What a commit writes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Content {
+    /// A delete.
     Tombstone,
+    /// An object.
     Object { attributes: Attributes, metadata: Bytes, body: Source },
 }
 
@@ -172,7 +178,9 @@ pub enum Source {
     SharedBeside(Box<(Key, Version)>, u64),
 }
 
+/// Asks for one page of a disk's keys.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Scan {
     pub range: Range<Key>,
     pub limit: usize,
@@ -187,6 +195,7 @@ impl Scan {
 
 /// How a listing rolls keys up into common prefixes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Folding {
     /// How much of every key is the listing's prefix, in which no delimiter counts.
     pub skip_bytes: usize,

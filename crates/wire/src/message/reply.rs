@@ -12,9 +12,12 @@ use super::{Answer, BatchedAnswer, Lease, Skip, TimeCount, Top, Window};
 use crate::VersionId;
 use crate::deleted_dates::{Dates, DeletedDates};
 
+/// What comes of a call.
 pub type Response = Result<Reply, Refusal>;
 
+/// An answer. Each request says which it gives.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Reply {
     Done,
     /// The same as `Done`, from a disk that should be asked for room before each put.
@@ -92,7 +95,9 @@ pub struct Unfinished {
 /// How much room a disk has left for puts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Room {
+    /// It need not be asked before each put.
     Ample,
+    /// It is nearly full.
     Scarce,
     /// Less than its headroom again. It should be asked before each put.
     NearlyFull,
@@ -102,6 +107,7 @@ pub enum Room {
 
 /// The start of what a replica has opened.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Contents {
     pub metadata: Bytes,
     pub window: Window,
@@ -115,6 +121,7 @@ pub struct Contents {
     pub seeks: bool,
 }
 
+/// What a disk has of a [`Scan`](super::Scan).
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Page {
     /// In order, tombstones included. Of a common prefix, nothing after its first object.
@@ -136,6 +143,7 @@ impl Page {
 
 /// Why a request was not served.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message documents it")]
 pub enum Refusal {
     #[error("the caller's map is too old: it needs {0} at least")]
     Stale(Epoch),

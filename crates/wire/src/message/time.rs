@@ -41,6 +41,7 @@ pub struct Restart {
 
 /// What has a date from `since_ms` on may have been written up to `by_ms` later, but not after `until_ms`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Withheld {
     pub since_ms: u64,
     pub until_ms: u64,

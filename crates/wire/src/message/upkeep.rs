@@ -17,7 +17,9 @@ const FEW_ROOTS: usize = 8;
 /// The question has up to 1 KiB for each.
 const FEW_ENTRIES: usize = 32;
 
+/// What one node's upkeep asks of another's.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Question {
     /// Which disks serve, and what the node knows of the map. Gives [`Answer::Serving`].
     Probe,
@@ -105,7 +107,9 @@ pub enum Question {
     ConfirmCatalog { under: Landmark },
 }
 
+/// An answer. Each [`Question`] says which it gives.
 #[derive(Debug, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Answer {
     Done,
     Serving(Vec<DiskId>, Knowledge),
@@ -149,6 +153,7 @@ pub enum Answer {
 
 /// How long the map has shown a disk as silent.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Absence {
     pub whole: Duration,
     /// Since its node was last in maintenance.
@@ -184,6 +189,7 @@ impl Question {
         }
     }
 
+    /// Whether it reads many entries of an index.
     pub fn is_listing(&self) -> bool {
         matches!(self, Self::List { .. } | Self::LookUp { .. } | Self::LookUpAfter { .. })
     }
@@ -200,6 +206,7 @@ pub struct Knowledge {
 
 /// What an operator says of the nodes for a [rebuild](crate::Operation::RebuildRegistry).
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Roster {
     pub without: Vec<String>,
     pub with: Vec<String>,
@@ -279,6 +286,7 @@ pub enum OperationError {
 }
 
 impl OperationError {
+    /// Names the node that has not answered.
     pub fn unanswered(map: &Map, id: NodeId) -> Self {
         Self::Unanswered(map.node(id).map_or_else(|| id.0.to_string(), |node| node.name.clone()))
     }

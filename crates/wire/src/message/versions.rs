@@ -49,6 +49,7 @@ enum TopReply {
 }
 
 impl Top {
+    /// From the reply for the version with this `id`.
     pub fn new(id: VersionId, reply: Reply) -> Result<Self, Refusal> {
         let answer = match reply {
             Reply::Stat(stat) => TopReply::Stat(stat),
@@ -59,6 +60,7 @@ impl Top {
         Ok(Self { id, answer })
     }
 
+    /// What that version's register holds.
     pub fn stat(&self) -> Option<Stat> {
         match self.answer {
             TopReply::Stat(stat) | TopReply::Opened(stat, _) => stat,
@@ -66,11 +68,13 @@ impl Top {
         }
     }
 
+    /// The start of the object, if it was opened.
     pub fn contents(&mut self) -> Option<&mut Contents> {
         let TopReply::Opened(_, contents) = &mut self.answer else { return None };
         contents.as_mut()
     }
 
+    /// The reply that it was made from.
     pub fn into_reply(self) -> Reply {
         match self.answer {
             TopReply::Stat(stat) => Reply::Stat(stat),

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 /// Consecutive whole blocks of an object.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Window {
     /// Where in the body the first starts.
     pub offset: u64,
@@ -20,6 +21,7 @@ impl Window {
         self.offset + length(&self.blocks)
     }
 
+    /// Whether it has every byte of `range`.
     pub fn covers(&self, range: &Range<u64>) -> bool {
         range.is_empty() || (self.offset <= range.start && range.end <= self.end())
     }

@@ -13,8 +13,10 @@ const FORMAT: u8 = 4;
 
 /// A message whose blocks travel beside its header, uncopied, with their checksums in the header.
 pub trait Wire: Serialize + DeserializeOwned {
+    /// Its blocks, if it is of a kind that has any.
     fn blocks(&mut self) -> Option<&mut Vec<Block>>;
 
+    /// The frame that carries it.
     fn encode(mut self) -> Frame {
         let blocks = self.blocks().map(std::mem::take).unwrap_or_default();
         let checksums: Checksums = blocks.iter().map(|b| b.checksum().to_le_bytes()).collect();

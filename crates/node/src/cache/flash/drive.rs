@@ -22,6 +22,7 @@ const OVERDUE_READS: usize = 4;
 /// The memory of the reads that gets have in flight.
 const READING_BYTES: u64 = 64 << 20;
 
+/// The cache's device, with a limit on how long it is waited for.
 pub struct Drive {
     device: Arc<dyn Device>,
     runtime: Arc<dyn Runtime>,
@@ -42,6 +43,7 @@ struct Request {
 }
 
 impl Drive {
+    /// A command that takes over `timeout` is overdue.
     pub fn new(
         device: Arc<dyn Device>,
         runtime: Arc<dyn Runtime>,
@@ -71,12 +73,14 @@ impl Drive {
         read
     }
 
+    /// Whether several reads for clients are overdue.
     pub fn hangs(&self) -> bool {
         let in_flight = self.in_flight.lock();
         let nth_oldest = in_flight.values().filter(|it| it.share.is_some()).nth(OVERDUE_READS - 1);
         nth_oldest.is_some_and(|it| self.runtime.now() - it.began >= self.timeout)
     }
 
+    /// Reads the bytes in `span`, which need not be aligned.
     pub async fn read(&self, span: Range<u64>) -> Result<Bytes, IoError> {
         self.read_with(span, None).await
     }
@@ -101,6 +105,7 @@ impl Drive {
         self.run(Command::Write { offset, data: buffer.freeze() }, None).await.map(drop)
     }
 
+    /// Makes what has been written durable.
     pub async fn flush(&self) -> Result<(), IoError> {
         self.run(Command::Flush, None).await.map(drop)
     }

@@ -34,6 +34,8 @@ struct Slot {
     place: Place,
 }
 
+/// Where the records on flash lie, and how often each is used.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Index {
     layout: Layout,
     slots: Vec<Packed>,
@@ -74,11 +76,13 @@ impl Slot {
 }
 
 impl Index {
+    /// An empty one.
     pub fn new(layout: Layout) -> Self {
         let slots = vec![[0; 3]; layout.segments as usize * SLOTS_PER_SEGMENT + PROBES];
         Self { layout, slots, graded_bytes: [0; GRADES], oldest: 0, records: 0, hand: 0 }
     }
 
+    /// The size of all records that it knows.
     pub fn used_bytes(&self) -> u64 {
         self.graded_bytes.iter().sum()
     }
@@ -89,10 +93,12 @@ impl Index {
         (self.is_held(place) && place.position != QUEUED).then_some(place)
     }
 
+    /// How often the record of `hash` has been asked for.
     pub fn uses(&self, hash: u64) -> u8 {
         self.find(hash).map_or(0, |(_, slot)| slot.uses)
     }
 
+    /// Notes that the record of `hash` was asked for.
     pub fn count_use(&mut self, hash: u64) {
         if let Some((at, slot)) = self.find_or_take(hash, None) {
             self.set(at, Slot { uses: slot.uses.saturating_add(1), ..slot });

@@ -41,6 +41,7 @@ const QUEUE_BYTES: u64 = 32 << 20;
 /// What each takes of that beside its bytes.
 const QUEUED_BYTES: u64 = 128;
 
+/// A node's cache on flash.
 pub struct Flash {
     layout: Layout,
     drive: Drive,

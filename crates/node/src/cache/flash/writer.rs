@@ -32,17 +32,23 @@ const MAX_IDLE_TURNS: u8 = 15;
 const PAGES_PER_READ: u64 = 64;
 
 /// A record that waits to be written, or with no bytes the removal of one.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Queued {
     pub hash: u64,
     pub bytes: Bytes,
     pub origin: Origin,
 }
 
+/// Why a record is written.
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Origin {
+    /// It has been read from a disk.
     New { _share: Share },
+    /// It is being kept from a segment that is about to be written over.
     Copied { from: Place, idle_turns: u8 },
 }
 
+/// Appends the queued records to the device.
 pub struct Writer {
     flash: Arc<Flash>,
     layout: Layout,

@@ -64,10 +64,12 @@ pub struct Queued<'a> {
 }
 
 impl DiskLoad {
+    /// That of an idle disk.
     pub fn new(config: &Config) -> Self {
         Self { timeout: config.quorum_timeout, state: Mutex::default() }
     }
 
+    /// Counts so many pieces of `work` as queued, until the answer is dropped.
     pub fn enter(&self, work: Work, count: u64, now: Instant) -> Queued<'_> {
         self.state.lock().queued[work as usize] += count;
         Queued { load: self, work, count, is_stream: false, since: now }

@@ -27,6 +27,7 @@ use crate::counters::{Counters, Event};
 use crate::{Config, Instant, Runtime};
 
 /// A node's two queues. Every request begins with a quorum read, and a write goes on to commit.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct AdmissionControl {
     pub reads: RequestQueue,
     pub commits: RequestQueue,
@@ -35,6 +36,7 @@ pub struct AdmissionControl {
 }
 
 impl AdmissionControl {
+    /// With both queues empty.
     pub fn new(config: &Config) -> Self {
         Self {
             reads: RequestQueue::new(Phase::Read, config),
@@ -100,6 +102,7 @@ impl AdmissionControl {
         bodies.used() <= bodies.limit() / LONG_BODY_SHARE || !self.is_shedding(now)
     }
 
+    /// Whether either queue sheds load.
     pub fn is_shedding(&self, now: Instant) -> bool {
         self.reads.is_shedding(now) || self.commits.is_shedding(now)
     }

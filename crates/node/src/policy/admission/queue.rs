@@ -59,6 +59,7 @@ pub struct Slot<'a> {
 }
 
 impl RequestQueue {
+    /// An empty one, with the latency limit of `phase`.
     pub fn new(phase: Phase, config: &Config) -> Self {
         let (limits, stall) = (config.latency_limits, StallClock::new(config));
         // Reads may be waiting for a quorum that is not there. Commits have all ended by then.
@@ -108,6 +109,7 @@ impl RequestQueue {
         }
     }
 
+    /// Whether one more request may enter.
     pub fn has_room(&self, now: impl Fn() -> Instant) -> bool {
         self.has_room_beside(0, now)
     }
@@ -137,6 +139,7 @@ impl RequestQueue {
         self.served_per_second.load(Relaxed)
     }
 
+    /// How many requests are in it.
     pub fn length(&self) -> u64 {
         self.length.load(Relaxed)
     }
@@ -163,10 +166,12 @@ impl RequestQueue {
             && (self.length() > self.served_per_second() || self.stall.silence(now()) > 4 * TICK)
     }
 
+    /// Whether it holds a backlog.
     pub fn is_long(&self) -> bool {
         self.length() > BACKLOG_LENGTH
     }
 
+    /// Whether it refuses requests beyond its limit.
     pub fn is_shedding(&self, now: Instant) -> bool {
         self.sheds_beside(0, now)
     }

@@ -21,6 +21,7 @@ use crate::{Bypass, Coordinator, Error, ObjectInfo, VersionId, key};
 
 /// What one claim is to expire.
 #[derive(Debug)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Proposal {
     /// The key of the name's null version.
     pub null: Key,
@@ -31,15 +32,18 @@ pub struct Proposal {
     pub due: Due,
 }
 
+/// What a lifecycle rule removes.
 #[derive(Debug)]
 pub enum Due {
     /// The current object, which is deleted as if by a client that gives no id.
     Current(ObjectInfo),
+    /// Versions that are no longer current.
     Versions(Box<OldVersions>),
 }
 
 /// Versions that are to be deleted for good.
 #[derive(Debug)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct OldVersions {
     /// A version above them. While it exists, none of them has been current since a quorum got it.
     pub beneath: ObjectInfo,

@@ -15,6 +15,7 @@ use crate::message::{Refusal, Source};
 use crate::{Error, ObjectInfo, VersionId, key};
 
 /// A claim as it was read.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Stored {
     /// Drawn by its first proposer, who knows it by this.
     pub id: u64,
@@ -179,6 +180,7 @@ impl Proposer<'_> {
         others.is_some_and(|(_, all)| all.iter().all(|it| it.is_some_and(|it| it.is_damaged())))
     }
 
+    /// How much of `claim` has happened.
     pub async fn progress(&self, claim: &mut Claim, damaged: &[Stat]) -> Result<Progress, Error> {
         let Some(write) = &claim.write else { return self.progress_unread(claim, damaged).await };
         let of_write = self.progress_of(write).await?;

@@ -20,6 +20,7 @@ pub struct Expiry {
 }
 
 impl Claim {
+    /// The tombstones that its expiry writes.
     pub fn removals(&self) -> impl Iterator<Item = Write> {
         let removals = self.expiry.iter().flat_map(|it| &it.removals);
         removals.map(|&(id, version)| Write { id, version, object: None })

@@ -13,6 +13,7 @@ use crate::{ObjectInfo, UploadId};
 
 /// The end of an upload.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Ending {
     pub upload: UploadId,
     /// `None` unless it is a completion.
@@ -21,6 +22,7 @@ pub struct Ending {
 
 /// What a key can hold while a completion has not happened. The index has no room for a version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the names say the rest")]
 pub enum Replaced {
     /// The write with this [`fingerprint`], of which its condition held.
     Only(NonZeroU32),
@@ -34,10 +36,12 @@ pub enum Replaced {
 }
 
 impl Replaced {
+    /// Just `holding`.
     pub fn only(holding: &Holding) -> Self {
         Self::Only(fingerprint(holding))
     }
 
+    /// Whether `holding` is among them.
     pub fn includes(self, holding: &Holding) -> bool {
         version(holding).is_none_or(|held| match self {
             Self::Only(replaced) => fingerprint(holding) == replaced,
@@ -53,6 +57,7 @@ fn fingerprint(holding: &Holding) -> NonZeroU32 {
     NonZeroU32::new(hash(version(holding).unwrap_or_default()) as u32).unwrap_or(NonZeroU32::MIN)
 }
 
+/// Of all of a version but its birth.
 pub fn hash(Version { epoch, counter, writer, step, born: _ }: Version) -> u64 {
     xxh3_64([epoch, counter, writer, step].map(u64::to_le_bytes).as_flattened())
 }
@@ -76,6 +81,7 @@ enum StoredReplaced {
 }
 
 impl Head {
+    /// That of a claim.
     pub fn of(Claim { write, ends, .. }: &Claim) -> Self {
         let stored = |replaced| match replaced {
             Replaced::Only(fingerprint) => StoredReplaced::Only(fingerprint),
@@ -90,11 +96,13 @@ impl Head {
         }
     }
 
+    /// As the index stores it.
     pub fn into_attributes(self) -> Attributes {
         let extension = Extension::of(&self).expect("the longest head fits");
         Attributes { extension, ..Attributes::default() }
     }
 
+    /// From the index's entry of a claim, of any release.
     pub fn read(claim: &ObjectInfo) -> Self {
         claim.attributes.extension.get().unwrap_or_else(|| Self::of_an_earlier_release(claim))
     }

@@ -66,6 +66,7 @@ impl QuorumRead<'_> {
         }
     }
 
+    /// Asks `seat` for the object's metadata and the start of `range`.
     pub fn open(&mut self, seat: Seat, range: ByteRange, terms: Terms, home: bool) {
         self.asked[seat].open = true;
         let opener = Opener::Get { max_wait: terms.max_wait, home };

@@ -17,6 +17,7 @@ use crate::{Error, Position, Registers, VersionId, key};
 
 /// Where a write goes.
 #[derive(Clone, Copy)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Placement {
     /// Which register of its name.
     pub id: VersionId,

@@ -14,12 +14,14 @@ use crate::key::{self, Kind};
 use crate::{Error, ListQuery, ListedVersion, Listing, ObjectInfo, Position, Registers, VersionId};
 
 /// What a listing has found so far.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Lines {
     pub items: Vec<Item>,
     limit: usize,
 }
 
 impl Lines {
+    /// With room for `limit` lines.
     pub fn new(limit: usize) -> Self {
         Self { items: Vec::new(), limit }
     }

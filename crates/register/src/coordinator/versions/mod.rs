@@ -31,6 +31,7 @@ impl Registers {
         key::versioning(&self.node.peek_map(), key).has_versions()
     }
 
+    /// Always, unless a test has left the `rule` out.
     pub fn obeys(&self, rule: Rule) -> bool {
         self.node.peek_map().obeys(rule)
     }

@@ -24,9 +24,11 @@ pub(super) const LEAST_BATCH: usize = 8;
 
 /// Where a visitor wants to go next.
 pub enum Next {
+    /// To the version beneath this one.
     Older,
     /// To the name with this null version, or the first one after it.
     From(Key),
+    /// Nowhere.
     Stop,
 }
 

@@ -12,6 +12,7 @@ use crate::recovery::Stamp;
 use crate::upkeep::Host;
 
 impl ServingDisk {
+    /// Up to which epoch the members are known to have heard this disk.
     pub async fn last_heard(&self) -> Result<Epoch, Error> {
         last_heard(&self.replica.store).await
     }

@@ -168,6 +168,7 @@ async fn digest_of_objects(store: &Handle) -> Result<u64, cairn_store::Error> {
 
 /// What came of one pass over a lost disk.
 #[derive(Debug, Clone)]
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct Pass {
     pub disk: DiskId,
     began: Arc<Map>,
@@ -208,6 +209,7 @@ impl Pass {
 /// The partitions of which a lost disk may have something that the members lack.
 #[derive(Debug, Clone)]
 pub enum Pending {
+    /// Every one.
     All,
     /// Those that this pass did not finish, and those whose members may have lost something since.
     After(Pass),
@@ -221,6 +223,7 @@ impl Pending {
             && !partitions.any(|id| self.includes(map, id))
     }
 
+    /// Whether partition `id` is among them.
     pub fn includes(&self, map: &Map, id: PartitionId) -> bool {
         match self {
             Self::All => true,

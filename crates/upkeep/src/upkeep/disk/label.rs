@@ -3,6 +3,7 @@
 use cairn_map::{ClusterId, DiskId};
 use cairn_store::Label;
 
+/// The label of this disk of this cluster.
 pub fn write(cluster: ClusterId, disk: DiskId) -> Label {
     let mut label = [0; 32];
     label[..16].copy_from_slice(&cluster.0.to_le_bytes());

@@ -176,10 +176,12 @@ impl Slot {
         self.spare = self.handing_over.is_some().then(|| spec.clone());
     }
 
+    /// Whether its opening has ended, or waits only for other members.
     pub fn is_decided(&self) -> bool {
         self.state != DiskState::Opening || self.awaits_members
     }
 
+    /// Whether its disk serves.
     pub fn is_serving(&self) -> bool {
         matches!(self.state, DiskState::Serving(_))
     }

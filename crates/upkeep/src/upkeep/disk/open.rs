@@ -91,6 +91,7 @@ impl From<ProposeError> for OpenFailure {
 }
 
 /// A disk that may serve.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct ReadyDisk {
     pub disk: DiskId,
     pub opened_at: Epoch,
@@ -126,6 +127,8 @@ enum Remains {
     HandedOver(Pass),
 }
 
+/// Opens one device, and remembers what earlier attempts have found.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct DiskOpener<'a> {
     pub host: &'a Arc<Host>,
     pub spec: &'a DiskSpec,
@@ -149,6 +152,7 @@ pub struct DiskOpener<'a> {
 }
 
 impl<'a> DiskOpener<'a> {
+    /// For the device of `spec`, with what an operator has allowed.
     pub fn new(host: &'a Arc<Host>, spec: &'a DiskSpec, leave: Leave) -> Self {
         let Leave { format: leave, given_up, gives_up_flash } = leave;
         let (examined_under, earlier, has_seen_a_disk, misses_flash) = Default::default();
@@ -167,6 +171,7 @@ impl<'a> DiskOpener<'a> {
         }
     }
 
+    /// Tries once.
     pub async fn attempt(&mut self) -> Result<ReadyDisk, OpenFailure> {
         let mut outcome = self.examine().await;
         if let Err(OpenFailure::Unreadable(why)) = &outcome

@@ -22,6 +22,7 @@ use crate::upkeep::anti_entropy::{Digests, Lane, PartialWrites, SettledRecord, U
 use crate::{DiskReport, Replica};
 
 /// One opening of one disk.
+#[expect(missing_docs, reason = "each field is named for what it holds")]
 pub struct ServingDisk {
     pub replica: Arc<Replica>,
     pub opened_at: Epoch,
@@ -60,6 +61,7 @@ pub enum Ending {
 }
 
 impl ServingDisk {
+    /// Which disk it is.
     pub fn id(&self) -> DiskId {
         self.replica.disk
     }
@@ -71,10 +73,12 @@ impl ServingDisk {
         Ok(self.stamp.raise(&self.replica.store, &host.node).await?)
     }
 
+    /// See [`Stamp::was_unnoting_in`].
     pub fn was_unnoting_in(&self, epoch: Epoch) -> bool {
         self.stamp.was_unnoting_in(epoch)
     }
 
+    /// Its state, for the controller and operators.
     pub fn report(&self) -> DiskReport {
         let stats = self.replica.stats();
         DiskReport {
@@ -112,6 +116,7 @@ impl ServingDisk {
         None
     }
 
+    /// What an operator should know of it, if anything is wrong.
     pub fn problem(&self) -> Option<String> {
         if let Some(fault) = self.drive_fault() {
             return Some(fault);
@@ -160,6 +165,7 @@ impl ServingDisk {
 }
 
 impl Host {
+    /// Serves the disk and does its upkeep, and says why that has ended.
     pub async fn serve(&self, ready: ReadyDisk, device: &dyn Device) -> Ending {
         let ReadyDisk { disk: id, opened_at, store, stamp, events, watchdog } = ready;
         let disk = Arc::new(ServingDisk {

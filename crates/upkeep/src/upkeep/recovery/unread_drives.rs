@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use crate::upkeep::Host;
 use crate::upkeep::disk::Slot;
 
+/// The drives that this node is configured with and has not read.
 pub struct UnreadDrives {
     /// The paths that did not open when the node started.
     absent: Vec<String>,
@@ -19,6 +20,7 @@ pub struct UnreadDrives {
 }
 
 impl UnreadDrives {
+    /// `absent` are those that were missing at the start.
     pub fn new(absent: Vec<String>) -> Self {
         Self { absent, declared_before: Mutex::default() }
     }
