@@ -1,6 +1,6 @@
 # Checking the promises again
 
-At commit 13e223f, somebody who wrote none of the code listed 86 promises of the brief and the documents. After [the fixes](bugs/README.md), other such readers checked later builds against
+At commit 13e223f, somebody who wrote none of the code listed 86 promises of the user's requirements and the documents. After [the fixes](bugs/README.md), other such readers checked later builds against
 that list. **At commit 3e41c3dc, 43 of the 86 hold and [43 are broken](#the-verdicts), each by a known issue. The history check found nothing there, but staged cases still lose data.** "Holds" means only that no breach was seen.
 
 ## The earlier runs
@@ -86,7 +86,7 @@ At ecf22d9c, 44 held and 42 were broken. Two hold again: failed disks are rebuil
 Most of the fixes narrowed a breach, or ended one of several. The restores that give old values would also mislead conditions and tags, and an [abandoned write] can be a copy or a change of tags; those rows do not repeat them.
 *Old values* stands for four restores: [late node], [false trust], [unnamed node] and [memory restored]. The first three were shown by the cases `late-node`, `false-trust` and `unnamed-node`.
 
-### The brief
+### The user's requirements
 
 | Promise | Verdict | Check |
 |---|---|---|

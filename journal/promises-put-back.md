@@ -1,13 +1,13 @@
 # Promises that were dropped, and pages that disagreed
 
-The review of commit fa590a3d listed where the manual promises less than it did at d2576b7, or less than the brief, and where two pages contradict each other. A promise was to be put back unless the brief, S3's own behaviour or a fix for safety had asked for the change.
+The review of commit fa590a3d listed where the manual promises less than it did at d2576b7, or less than its user requires, and where two pages contradict each other. A promise was to be put back unless the user, S3's own behaviour or a fix for safety had asked for the change.
 Each row was held against the code or an existing test, by reading. Only the largest object was measured.
 
 ## Dropped or narrowed since d2576b7
 
 | Promise | Verdict |
 |---|---|
-| One disk answers no read | Stays changed. The brief wants a put readable while one disk that flushed it survives. |
+| One disk answers no read | Stays changed. The user wants a put readable while one disk that flushed it survives. |
 | The third limit, with `lone_reads` | Stays. It follows from that, [with a proof](../docs/known-issues.md#a-machine-was-restored-with-its-memory-though-that-was-ruled-out). |
 | No promise depends on a clock, but for one case after a restore | **Put back.** The old case is mended. The one that is left takes a disk with no timeline. Expiry and locks go by clocks, and are not in that table. |
 | Other wrong answers are bugs | **Put back**, also for those that cannot be fixed. |
@@ -48,36 +48,36 @@ Each row was held against the code or an existing test, by reading. Only the lar
 | The largest object with extents of 1 MiB | 500 MiB was stored, and 510 MiB got `EntityTooLarge`. Both pages now say 500. |
 | Lifecycle rules among the operations | Added. |
 
-## Less than the brief
+## Less than the user requires
 
 None of these was weakened further. Where a row is a known issue, that page has its state.
 
 | What the manual adds | Verdict |
 |---|---|
-| A request may fail; honest flushes, memory and nodes | As at d2576b7. The brief allows errors, and asks for crashes and not for lies. |
+| A request may fail; honest flushes, memory and nodes | As at d2576b7. The user allows errors, and asks for crashes and not for lies. |
 | A lone disk that is behind, has crashed or has no registry does not serve | For safety: its answer may be stale. |
 | Two disks lost and the third behind | For safety, likewise. |
 | Errors from two healthy disks | Known issues, or for safety where one is behind and the other has crashed. |
 | A rotten failed put hides a value | A bug, and no limit of the promises. |
 | The three limits | As at d2576b7. In each, no machine in reach has a trace of the write, or somebody has asked. |
 | Stale reads after restores | Known issues, with proofs. |
-| The same with one machine's memory | A known issue, with a proof. It is the price of the brief's first promise. |
+| The same with one machine's memory | A known issue, with a proof. It is the price of the user's first promise. |
 | An abandoned write | A known issue, with a proof. |
-| Listings of versions are weaker than one order | The brief asks for one order of puts, gets and deletes, which they keep. S3's listings are no snapshots either. |
+| Listings of versions are weaker than one order | The user asks for one order of puts, gets and deletes, which they keep. S3's listings are no snapshots either. |
 | A false 304 | Within a second and after a delete by id, as in S3. After `forget-future-dates`, somebody has asked. The rest is a known issue. |
 | Data of old builds | Known issues. |
 | A removed bucket returns | For safety where it may hold a last copy, and a known issue where it does not. |
 | Damage in mid-body breaks the connection | HTTP has no other way, and that is an error. |
-| 503 is "unknown" | The brief's "refused" means not acknowledged. It lets such a put appear whole or not at all. |
+| 503 is "unknown" | The user's "refused" means not acknowledged. It lets such a put appear whole or not at all. |
 | Room for rebuilds at 85% | No design stores more than fits. Refused puts are bugs. |
 | Nothing is served after a power cut that takes etcd | For safety: a restore looks the same. |
 | Conditional writes with one node away | Bugs against S, but for a failed put that may lie on that node. |
-| P6 says "votes", and the brief "votes or answers" | Not changed. A disk that has only missed writes has lost none that it promised, and P5 says when one may answer alone. |
+| P6 says "votes", and the user "votes or answers" | Not changed. A disk that has only missed writes has lost none that it promised, and P5 says when one may answer alone. |
 | Unfinished uploads in a late backup, or under rot | Known issues, with proofs. |
 | Keys and rules can be lost with etcd | Mended by `save-settings` in the guide's backup. `accept-survivors` is the second limit. |
 | `dev` formats unasked; three nodes lost | See above. Three copies do not outlast the loss of all three. |
 | The registry is waited for | For safety: it cannot be recomputed without every node. |
-| An object lies whole on one disk | Not changed. The brief's 2 GB fit with extents of 4 MiB or more. |
+| An object lies whole on one disk | Not changed. The user's 2 GB fit with extents of 4 MiB or more. |
 | What the simulator leaves out | Real processes test those parts. No real hard disk has been measured. |
 | Replay, and the flush of `state_dir` | The log is the data's own, and no separate journal. The file is for safety: it shows an old disk. |
 | Six steps for several machines | Not changed. It would be a feature. |

@@ -10,7 +10,7 @@ On real processes, two nodes of five died. All 143 keys that were on both gave 5
 
 A read needed two members. One cannot tell dead peers from peers that are cut off and go on without it.
 
-This entry used to say that it could not be fixed, as [P5](../../docs/promises.md) forbade any read with one disk in reach. That clause was the project's own. The brief forbids only writes, and asks that such an object stay readable.
+This entry used to say that it could not be fixed, as [P5](../../docs/promises.md) forbade any read with one disk in reach. That clause was the project's own. The user's requirements forbid only writes, and ask that such an object stay readable.
 
 ## Fix
 
