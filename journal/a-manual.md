@@ -27,3 +27,20 @@ So the passages moved unchanged into three entries that are dated and need no up
 **What keeps it true.** `xtask/tests/links.rs` checks links and anchors, the pages that code names, and the files and functions that `ARCHITECTURE.md` names. Nothing checks the prose.
 
 **What it costs.** The manual no longer says how each rare restore is handled, only what the operator sees and does. Eight pages were merged into others, so outside links to them break.
+
+## Two readers, at 0.3.0
+
+**The problem.** `docs/` was back at 47,616 words, and the review of commit 13063706 found that a newcomer could follow neither the page on healing nor the known issues. Both began with the mechanism, in the code's words.
+The page on healing did not say what a client sees when a disk dies.
+
+| Option | Result |
+|---|---|
+| Shorten every sentence | Not done. The pages were too dense already: that is what made them hard to follow. |
+| Move passages to the journal again | Not done. The protocol and the disk's format must stay true, and nobody keeps the journal so. |
+| Split by reader | Chosen, against the argument above. An operator reads `docs/`, and whoever changes a crate finds its page beside the code. |
+
+`docs/` now has about 34,500 words, and the pages beside the code 14,100. **So the whole did not shrink:** it grew by about 1,000 words. What was cut as repetition went into the new page on failures, the titles of the new pages, and what to do about each known issue.
+
+**Checks.** The script above found one setting lost, which went back in. The README's steps and the guide's were followed with the AWS CLI, the guide's on three addresses with etcd over TLS, but without the package and systemd.
+A disk was made to fail there and was replaced, as the new page says. That showed one wrong guess: a failed disk is not given up "at once", but shows as silent for some seconds first.
+The test of links now covers the pages beside the code.

@@ -14,7 +14,7 @@ These three, and the figures in this table, are from that study.
 | The list of versions in one register | Each put is a claim: ten round trips and two flushes, and the list is rewritten. |
 | **A register for each version** | Each chunk keeps one owner, so rounds, garbage collection, scrub, seal and floor need no new rule. |
 
-The study's model of the third held in 2.3 million runs, and failed without any one of seven rules. Each is a `Rule` here. `docs/protocol.md` says what was built. This entry has the
+The study's model of the third held in 2.3 million runs, and failed without any one of seven rules. Each is a `Rule` here. `crates/cluster/README.md` says what was built. This entry has the
 choices that the model left open, and where the code departs from it. The options that lost were reasoned about and not built.
 
 ## A get

@@ -9,7 +9,7 @@ Commit 8425133b has the elevator alone, on the old layout, but lacks the fix of 
 
 ## What is built
 
-`docs/store.md` has the rules, and `store/src/tuning.rs` the numbers. Most numbers are the study's, and were not tuned again. The old elevator is gone.
+`crates/store/README.md` has the rules, and `store/src/tuning.rs` the numbers. Most numbers are the study's, and were not tuned again. The old elevator is gone.
 
 | Where | What |
 |---|---|

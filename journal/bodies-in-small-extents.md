@@ -9,7 +9,7 @@ An earlier study had a prototype that writes those beside the log. Its table was
 
 ## What is built
 
-`docs/store.md` has the design. Paths are under `crates/store/src`.
+`crates/store/README.md` has the design. Paths are under `crates/store/src`.
 
 | | |
 |---|---|

@@ -4,7 +4,7 @@
 
 Fixes had avoided changing stored formats, so new state hid in old fields. An earlier study listed it: eight kinds of local note lay in the versions of tombstones, as only those
 could be written to a full disk. A stamp's `writer` was a digest, and `step: 1` meant "this release notes acceptances". A claim had an epoch in its time, and a counter split over
-its parts and its tags id. "Disputed" was the top bit of `born`, and code compared that number with epochs both with and without the bit. `docs/disk-format.md` showed none of it.
+its parts and its tags id. "Disputed" was the top bit of `born`, and code compared that number with epochs both with and without the bit. `crates/store/FORMAT.md` showed none of it.
 While this was being built, two more fixes packed their state in the same way, one of them eight digests into four fields. So it would have gone on.
 
 ## Notes
