@@ -200,7 +200,7 @@ impl Feed {
         } else if !map.obeys(Rule::FeedReadsAtQuorum) {
             return Ok(own().await?.map_or(Outcome::Void, Outcome::Found));
         }
-        let finding = self.coordinator.read_quorum(key, Goal::Stat).await?;
+        let finding = self.coordinator.registers.read_quorum(key, Goal::Stat).await?;
         let found = finding.holding.map(|it| it.version);
         // The read may have passed over a failed put that only this disk has, and a round may spread.
         if found < Some(*version) && map.obeys(Rule::FeedAwaitsItsOwnEntry) {

@@ -157,7 +157,7 @@ impl Feed {
     }
 
     fn node(&self) -> &Arc<Node> {
-        self.coordinator.node()
+        self.coordinator.registers.node()
     }
 
     async fn sleep(&self, duration: Duration) {

@@ -78,7 +78,7 @@ impl Feed {
     ) -> Result<Resynced, Error> {
         let (prefix, after, limit) = (format!("{target}/"), at.after.clone(), PAGE_BATCHES);
         let query = ListQuery { prefix, after, limit, possibly_stale: true, delimiter: None };
-        let page = self.coordinator.list(home, &query).await?;
+        let page = self.coordinator.registers.list(home, &query).await?;
         let mut done = Resynced::default();
         for (name, _) in page.entries {
             let place = (home.clone(), name);
@@ -101,7 +101,7 @@ impl Feed {
     ) -> Result<Resynced, Error> {
         let query =
             ListQuery { after: at.after.clone(), limit: PAGE_VERSIONS, ..Default::default() };
-        let page = self.coordinator.list_versions(bucket, &query, at.after_id).await?;
+        let page = self.coordinator.registers.list_versions(bucket, &query, at.after_id).await?;
         let seen_ms = self.node().env.runtime.wall_ms();
         let (mut events, mut copies) = (Vec::new(), Vec::new());
         for (name, listed) in &page.entries {

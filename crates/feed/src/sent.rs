@@ -40,7 +40,7 @@ impl Feed {
         let query = ListQuery { prefix: format!("{target}/"), limit: 1, ..Default::default() };
         let now = self.node().map();
         for home in Vec::from_iter(homes(&now)) {
-            let first = self.coordinator.list(home, &query).await?.entries.pop();
+            let first = self.coordinator.registers.list(home, &query).await?.entries.pop();
             if first.is_some_and(|(name, _)| parse(&name).is_none_or(|it| it.1 <= map.epoch())) {
                 return Ok(None);
             }
@@ -88,7 +88,7 @@ impl Feed {
             return Some(Vec::new());
         }
         let register = key::register(null, version_id);
-        let finding = self.coordinator.read_quorum(&register, Goal::Stat).await.ok()?;
+        let finding = self.coordinator.registers.read_quorum(&register, Goal::Stat).await.ok()?;
         let found = finding.holding;
         // It is a failed put. One from before the rules is owed to nobody, and no round may be due for it.
         let is_owed = map.replication_set_in(bucket.id) <= Epoch(judged.version.born_in());

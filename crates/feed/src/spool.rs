@@ -70,7 +70,7 @@ impl Feed {
     /// How many are left in the batch of this name.
     pub async fn records_in(&self, batch: &str) -> Result<u64, Error> {
         let home = self.home().ok_or(Error::Unavailable)?;
-        match self.coordinator.get(&home, batch, ByteRange::Nothing.into()).await {
+        match self.coordinator.registers.get(&home, batch, ByteRange::Nothing.into()).await {
             Err(Error::NoSuchKey) => Ok(0),
             found => Ok(u128::from_be_bytes(found?.info.attributes.etag) as u64),
         }
@@ -103,7 +103,7 @@ impl Feed {
     /// Even a batch that may have been deleted is read: its records were true, and may come twice.
     pub(crate) async fn read_batch(&self, (home, name): &Place) -> Result<Vec<Record>, Error> {
         let read = Read { range: ByteRange::ALL, possibly_stale: true };
-        let object = self.coordinator.get(home, name, read).await?;
+        let object = self.coordinator.registers.get(home, name, read).await?;
         let pieces: Vec<Bytes> = object.body.into_stream().try_collect().await?;
         decode_batch(&pieces.concat()).ok_or(Error::Damaged)
     }

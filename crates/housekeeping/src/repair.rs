@@ -72,7 +72,7 @@ impl Housekeeping {
     async fn void_partial_write(&self, key: &Key) -> bool {
         match self.replica.void_partial_write(key).await {
             Ok(Voiding::Rewrite { above, least }) => {
-                let rewritten = self.coordinator.rewrite_above(key, above, least).await;
+                let rewritten = self.coordinator.registers.rewrite_above(key, above, least).await;
                 rewritten.inspect(|()| self.node.counters.note(Event::Void)).is_ok()
             }
             outcome => outcome.is_ok(),

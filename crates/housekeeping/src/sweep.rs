@@ -101,7 +101,7 @@ impl Housekeeping {
                     Kind::Scrap | Kind::PartScrap => {
                         let is_needless = self.is_needless_scrap(&key, stat, &mut last_read, seals);
                         if is_needless.await == Some(true) {
-                            self.coordinator.erase(&key).await.ok();
+                            self.coordinator.registers.erase(&key).await.ok();
                         }
                     }
                     Kind::Claim => claims.push((key, stat.version)),
@@ -116,7 +116,10 @@ impl Housekeeping {
                     }
                     Kind::Part => {
                         last_upload = parsed.upload();
-                        self.coordinator.remove_parts_if_orphaned(key::upload_of(&key)).await;
+                        self.coordinator
+                            .registers
+                            .remove_parts_if_orphaned(key::upload_of(&key))
+                            .await;
                     }
                 }
             }
@@ -136,7 +139,11 @@ impl Housekeeping {
         for (claim, version) in claims {
             let now = self.replica.store.stat(claim.clone()).await?;
             if now.is_some_and(|it| it.version == version && it.object.is_some()) {
-                self.coordinator.settle_claim(key::as_kind(&claim, Kind::Object)).await.ok();
+                self.coordinator
+                    .registers
+                    .settle_claim(key::as_kind(&claim, Kind::Object))
+                    .await
+                    .ok();
             }
         }
         Ok(())
@@ -166,7 +173,11 @@ impl Housekeeping {
         };
         if seems_outdated && self.is_current(&key, held).await {
             // What the key holds now may be salvaged in its turn.
-            self.coordinator.erase_version(salvage, kept, held.map(|it| it.version)).await.ok();
+            self.coordinator
+                .registers
+                .erase_version(salvage, kept, held.map(|it| it.version))
+                .await
+                .ok();
         }
     }
 
@@ -174,7 +185,11 @@ impl Housekeeping {
     /// the disk may be behind.
     async fn is_current(&self, key: &Key, held: Option<Stat>) -> bool {
         let value = held.filter(|it| it.object.is_some()).map(|it| it.version);
-        self.coordinator.stat(key, false).await.is_ok_and(|it| it.map(|it| it.version) == value)
+        self.coordinator
+            .registers
+            .stat(key, false)
+            .await
+            .is_ok_and(|it| it.map(|it| it.version) == value)
     }
 
     /// An index knows nothing of rot that nobody has met.
@@ -205,7 +220,9 @@ impl Housekeeping {
             floor < seal
         };
         let Some(own) = self.replica.store.open(key.clone()).await.ok()? else {
-            return Some(!awaits_floor() && self.coordinator.stat(&key, false).await == Ok(None));
+            return Some(
+                !awaits_floor() && self.coordinator.registers.stat(&key, false).await == Ok(None),
+            );
         };
         let held = *own.stat();
         // An index knows nothing of rot that nobody has met.
@@ -253,7 +270,9 @@ impl Housekeeping {
             match due.scope(self.coordinator.abort(key::object_of(key), upload)).await {
                 Ok(()) => self.node.counters.note(Event::Expiry),
                 // Its creation failed, and reached only this disk. No abort will ever find it.
-                Err(Error::NoSuchUpload) => self.coordinator.erase(key).await.unwrap_or(()),
+                Err(Error::NoSuchUpload) => {
+                    self.coordinator.registers.erase(key).await.unwrap_or(())
+                }
                 Err(_) => {}
             }
         }

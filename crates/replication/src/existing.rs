@@ -43,7 +43,7 @@ impl Replicator {
             let map = self.until_there_are_rules().await;
             let first_node =
                 map.disks().filter(|it| it.presence == Presence::Up).map(|it| it.node).min();
-            let is_ours = first_node == Some(self.0.coordinator.node().id());
+            let is_ours = first_node == Some(self.0.coordinator.registers.node().id());
             let due = routes(&map).filter(|_| is_ours).filter_map(|(bucket, target)| {
                 let listing = listing_of(&map, bucket, target).filter(|it| !over.contains(it))?;
                 Some((listing, bucket.name.clone(), target.to_owned()))
@@ -130,7 +130,7 @@ impl Replicator {
     }
 
     async fn read_note(&self, name: &str) -> Result<Option<Vec<u8>>, Error> {
-        match self.0.coordinator.get(&*self.home()?, name, ByteRange::ALL.into()).await {
+        match self.0.coordinator.registers.get(&*self.home()?, name, ByteRange::ALL.into()).await {
             // The listing then begins again.
             Err(Error::NoSuchKey | Error::Damaged) => Ok(None),
             note => Ok(Some(note?.body.into_stream().try_collect::<Vec<Bytes>>().await?.concat())),

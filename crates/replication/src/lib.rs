@@ -54,12 +54,12 @@ impl Replicator {
     }
 
     fn map(&self) -> Arc<Map> {
-        self.0.coordinator.node().map()
+        self.0.coordinator.registers.node().map()
     }
 
     async fn until_there_are_rules(&self) -> Arc<Map> {
         let has_rules = |map: &Map| links::routes(map).next().is_some();
-        self.0.coordinator.node().map_where(has_rules).await;
+        self.0.coordinator.registers.node().map_where(has_rules).await;
         self.map()
     }
 }

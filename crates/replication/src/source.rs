@@ -52,7 +52,7 @@ fn version(info: &ObjectInfo) -> Version {
 
 impl Local {
     fn bucket(&self) -> Result<Arc<Bucket>> {
-        let bucket = self.coordinator.node().peek_map().bucket(self.bucket).cloned();
+        let bucket = self.coordinator.registers.node().peek_map().bucket(self.bucket).cloned();
         bucket.ok_or_else(|| unreadable("its bucket is gone"))
     }
 
@@ -74,7 +74,8 @@ impl Source for Local {
         let (bucket, mut versions, mut after_id) = (self.bucket()?, Vec::new(), None);
         let mut query = ListQuery { prefix: key.into(), limit: FIRST_PAGE, ..Default::default() };
         loop {
-            let page = self.coordinator.list_versions_of_one(&bucket, &query, after_id).await;
+            let page =
+                self.coordinator.registers.list_versions_of_one(&bucket, &query, after_id).await;
             let page = page.map_err(unreadable)?;
             versions.extend(page.entries.iter().map(|it| version(&it.1.info)));
             if page.next.is_none() {

@@ -163,9 +163,13 @@ impl Folder {
         let (bucket, (after, after_id)) = (self.bucket(coordinator).await?, after.unzip());
         let after_id = after_id.map(|it| it.parse()).transpose().map_err(refused)?;
         let query = ListQuery { after, ..self.query(INSPECTED_AT_ONCE) };
-        let page = coordinator.list_versions(&bucket, &query, after_id).await.map_err(refused)?;
+        let page = coordinator
+            .registers
+            .list_versions(&bucket, &query, after_id)
+            .await
+            .map_err(refused)?;
         // Each delete is judged again, by the cluster's time.
-        let now_ms = coordinator.node().env.runtime.wall_ms();
+        let now_ms = coordinator.registers.node().env.runtime.wall_ms();
         if let Some((name, it)) = page.entries.iter().find(|it| it.1.info.lock().binds_at(now_ms)) {
             let id = it.info.version_id;
             return Err(conflict(format!(
@@ -184,13 +188,21 @@ impl Folder {
 
     async fn delete_some(&self, coordinator: &Arc<Coordinator>) -> Answer<usize> {
         let (bucket, query) = (self.bucket(coordinator).await?, self.query(DELETED_AT_ONCE));
-        let uploads =
-            coordinator.list_uploads(&bucket, &query, None).await.map_err(refused)?.entries;
+        let uploads = coordinator
+            .registers
+            .list_uploads(&bucket, &query, None)
+            .await
+            .map_err(refused)?
+            .entries;
         for (name, id) in &uploads {
             coordinator.abort_upload(&bucket, name, *id).await.map_err(refused)?;
         }
-        let versions =
-            coordinator.list_versions(&bucket, &query, None).await.map_err(refused)?.entries;
+        let versions = coordinator
+            .registers
+            .list_versions(&bucket, &query, None)
+            .await
+            .map_err(refused)?
+            .entries;
         // The deletes of one name would only wait for each other.
         let names =
             Vec::from_iter(versions.chunk_by(|one, next| one.0 == next.0).map(<[_]>::to_vec));
@@ -215,8 +227,10 @@ impl Folder {
 
     async fn require_empty(&self, coordinator: &Arc<Coordinator>, bucket: &Bucket) -> Answer<()> {
         let query = self.query(1);
-        let uploads = coordinator.list_uploads(bucket, &query, None).await.map_err(refused)?;
-        let versions = coordinator.list_versions(bucket, &query, None).await.map_err(refused)?;
+        let uploads =
+            coordinator.registers.list_uploads(bucket, &query, None).await.map_err(refused)?;
+        let versions =
+            coordinator.registers.list_versions(bucket, &query, None).await.map_err(refused)?;
         let is_empty = uploads.entries.is_empty() && versions.entries.is_empty();
         is_empty.then_some(()).ok_or_else(|| {
             conflict("somebody still writes to the folder; stop that, and run this again".into())

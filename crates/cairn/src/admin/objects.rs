@@ -132,7 +132,7 @@ async fn list(
     let bucket = clients_bucket(coordinator, &folder.bucket).await?;
     let (prefix, after, delimiter) = (folder.prefix, folder.after, Some("/".into()));
     let query = ListQuery { prefix, after, delimiter, limit: PAGE_ENTRIES, possibly_stale: false };
-    let page = coordinator.list(&bucket, &query).await.map_err(refused)?;
+    let page = coordinator.registers.list(&bucket, &query).await.map_err(refused)?;
     let objects = page.entries.into_iter().map(|(key, info)| Listed {
         link: tickets.link(&bucket, key.as_str().into()),
         size_bytes: info.content_bytes(),
@@ -178,7 +178,8 @@ async fn versions_of(
     let after_id = address(&name.key, name.version.as_deref())?.version_id;
     let (prefix, after) = (name.key.clone(), after_id.map(|_| name.key.clone()));
     let query = ListQuery { prefix, after, limit: PAGE_ENTRIES, ..ListQuery::default() };
-    let page = coordinator.list_versions(bucket, &query, after_id).await.map_err(refused)?;
+    let page =
+        coordinator.registers.list_versions(bucket, &query, after_id).await.map_err(refused)?;
     let own = page.entries.into_iter().take_while(|(key, _)| *key == name.key);
     let versions = Vec::from_iter(own.map(|(_, version)| version));
     let last = versions.last().filter(|_| page.next.as_ref() == Some(&name.key));
@@ -195,7 +196,8 @@ async fn link(
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = clients_bucket(coordinator, &name.bucket).await?;
     let address = address(&name.key, name.version.as_deref())?;
-    match coordinator.get_ignoring_tags(&bucket, address, ByteRange::Nothing.into()).await {
+    match coordinator.registers.get_ignoring_tags(&bucket, address, ByteRange::Nothing.into()).await
+    {
         // It is there to be replaced, and the download will say why it cannot be read.
         Ok(_) | Err(Error::Damaged) => Ok(Json(tickets.link(&bucket, address))),
         Err(error) => Err(refused(error)),
@@ -228,7 +230,8 @@ pub(super) async fn write<T>(
     keep_versions: bool,
     write: impl Future<Output = Result<T, Error>>,
 ) -> Answer<T> {
-    let (node, id, changes) = (coordinator.node().clone(), bucket.id, bucket.mode_changes);
+    let (node, id, changes) =
+        (coordinator.registers.node().clone(), bucket.id, bucket.mode_changes);
     let is_wanted = move || {
         let mode = node.peek_map().bucket(id).map(|it| (it.settings.versioning, it.mode_changes));
         !keep_versions || mode == Some((Versioning::Enabled, changes))
@@ -308,6 +311,7 @@ async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
     }
     let address = address(&ticket.key, ticket.version.as_deref())?;
     let object = coordinator
+        .registers
         .get_ignoring_tags(&bucket, address, ByteRange::ALL.into())
         .await
         .map_err(refused)?;

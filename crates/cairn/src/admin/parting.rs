@@ -70,7 +70,7 @@ impl Comparison {
             possibly_stale: true,
             ..ListQuery::default()
         };
-        let listing = coordinator.list_versions(bucket, &query, after_id).await?;
+        let listing = coordinator.registers.list_versions(bucket, &query, after_id).await?;
         let last = listing.entries.last().filter(|_| listing.next.is_some());
         let next = last.map(|(key, it)| (key.clone(), it.marker().to_string()));
         let mut versions = Vec::new();

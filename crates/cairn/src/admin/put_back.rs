@@ -134,7 +134,7 @@ async fn write_from(daemon: &Arc<Daemon>, pieces: &mut BodyDataStream) -> Answer
     }
     let is_unchanged = |current: Option<&ObjectInfo>| current.map(order_of) == over;
     let Some((description, sha256)) = object else {
-        let delete = coordinator.delete_if_current(&bucket, &key, &is_unchanged);
+        let delete = coordinator.registers.delete_if_current(&bucket, &key, &is_unchanged);
         let deletion = write(coordinator, &bucket, keep_versions, delete).await?;
         return Ok(deletion.marker.map(|it| it.to_string()));
     };

@@ -248,7 +248,7 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
 pub async fn locate(daemon: &Daemon, name: &VersionName) -> Result<Location> {
     let coordinator = daemon.host()?.coordinator();
     let bucket = coordinator.bucket(&name.bucket).await?;
-    let (key, map) = (key::object(&bucket, &name.key)?, coordinator.node().map());
+    let (key, map) = (key::object(&bucket, &name.key)?, coordinator.registers.node().map());
     let only = (!bucket.settings.versioning.has_versions()).then_some(VersionId::Null);
     let wanted = name.version.as_deref().map(str::parse).transpose()?.or(only);
     ensure!(

@@ -129,7 +129,7 @@ async fn bodies_whose_clients_have_stopped_keep_no_long_body_out_of_an_overloade
     let mut upload = stage.client.put(&stage.bucket, "begun", long.len() as u64);
     upload.write(long.slice(..2 * WINDOW)).await.unwrap();
     let mut download =
-        stage.client.get(&stage.bucket, "long", ByteRange::ALL.into()).await.unwrap();
+        stage.client.registers.get(&stage.bucket, "long", ByteRange::ALL.into()).await.unwrap();
     download.body.next().await.unwrap();
     during_an_overload(&stage, async { _ = stage.put("honest", &long).await.unwrap() }).await;
 }

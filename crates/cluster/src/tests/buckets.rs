@@ -65,7 +65,12 @@ async fn a_delete_that_has_emptied_its_bucket_is_not_told_that_there_was_none() 
             stage.obstruct(&[(3, "Commit", Fate::Delayed(HOP * delay))]);
             let delete = async {
                 match is_conditional {
-                    true => stage.client.delete_if(&stage.bucket, "k", &|_| true).await.map(drop),
+                    true => stage
+                        .client
+                        .registers
+                        .delete_if(&stage.bucket, "k", &|_| true)
+                        .await
+                        .map(drop),
                     false => stage.client.delete(&stage.bucket, "k").await.map(drop),
                 }
             };

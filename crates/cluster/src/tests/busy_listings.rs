@@ -36,7 +36,7 @@ async fn remove(stage: &Stage, (name, id): &(String, VersionId)) {
 /// The keys and then the folders of the first page.
 async fn root(stage: &Stage, limit: usize) -> Result<Vec<String>, Error> {
     let query = ListQuery { delimiter: Some("/".into()), limit, ..ListQuery::default() };
-    let page = stage.client.list(&stage.bucket, &query).await?;
+    let page = stage.client.registers.list(&stage.bucket, &query).await?;
     Ok(page.entries.into_iter().map(|(name, _)| name).chain(page.prefixes).collect())
 }
 
@@ -192,7 +192,7 @@ async fn known_issue_a_page_of_one_key_reads_all_the_markers_before_it() {
         }
     }
     let query = ListQuery { limit: 1, ..ListQuery::default() };
-    let page = stage.client.list(&stage.bucket, &query).await.unwrap();
+    let page = stage.client.registers.list(&stage.bucket, &query).await.unwrap();
     assert_eq!(page.entries, []);
     assert!(page.next.is_some(), "one page has read every marker");
 }

@@ -50,11 +50,14 @@ async fn a_write_happens_only_if_its_condition_holds_and_leaves_no_claim_behind(
         assert_eq!(stage.put_if(4, &first, PRESENT).await.err(), unmet(false));
         stage.put_if(4, &first, ABSENT).await.unwrap();
         assert_eq!(stage.put_if(4, &second, ABSENT).await.err(), unmet(true));
-        assert_eq!(stage.client.delete_if(&stage.bucket, "k", ABSENT).await.err(), unmet(true));
+        assert_eq!(
+            stage.client.registers.delete_if(&stage.bucket, "k", ABSENT).await.err(),
+            unmet(true)
+        );
         assert_eq!(stage.get("k").await, Ok(first));
         stage.put_if(4, &second, PRESENT).await.unwrap();
         assert_eq!(stage.get("k").await, Ok(second));
-        stage.client.delete_if(&stage.bucket, "k", PRESENT).await.unwrap();
+        stage.client.registers.delete_if(&stage.bucket, "k", PRESENT).await.unwrap();
         assert_eq!(stage.get("k").await, Err(Error::NoSuchKey));
         stage.calls("").await;
         for disk in 1..=3 {
@@ -173,7 +176,7 @@ async fn a_full_disk_takes_a_conditional_delete_and_an_abort() {
         }
     }
     stage.client.abort_upload(&stage.bucket, "k", upload).await.unwrap();
-    stage.client.delete_if(&stage.bucket, "k", PRESENT).await.unwrap();
+    stage.client.registers.delete_if(&stage.bucket, "k", PRESENT).await.unwrap();
     assert_eq!(stage.get("k").await, Err(Error::NoSuchKey));
 }
 

@@ -43,7 +43,8 @@ async fn the_metadata_and_the_bytes_may_come_from_different_copies() {
     put.commit([0; 16], metadata.clone()).await.unwrap();
     stage.rot(1, &bytes[100..116]);
     [2, 3].into_iter().for_each(|disk| stage.rot(disk, &metadata[100..116]));
-    let mut object = stage.client.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
+    let mut object =
+        stage.client.registers.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
     assert_eq!((drain(&mut object.body).await, object.metadata), (Ok(bytes), metadata));
     assert_mended(&stage, &[1, 2, 3]).await;
 }
@@ -62,7 +63,8 @@ async fn two_damaged_copies_mend_each_other_while_the_third_member_is_away() {
 async fn a_get_puts_its_version_together_although_the_key_has_been_overwritten() {
     let (stage, bytes) = (Stage::new().await, body(1, 20 * WINDOW));
     stage.put("k", &bytes).await.unwrap();
-    let mut object = stage.client.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
+    let mut object =
+        stage.client.registers.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
     let mut got = Vec::new();
     while got.len() < 3 * WINDOW {
         got.extend(object.body.next().await.unwrap().unwrap());
@@ -79,7 +81,7 @@ async fn a_long_object_whose_first_window_is_lost_fails_before_any_byte_is_promi
     let (stage, bytes) = (Stage::new().await, body(1, 9 * WINDOW));
     stage.put("k", &bytes).await.unwrap();
     (1..=3).for_each(|disk| stage.rot(disk, &bytes[WINDOW / 2 + 100..][..16]));
-    let opened = stage.client.get(&stage.bucket, "k", ByteRange::ALL.into()).await;
+    let opened = stage.client.registers.get(&stage.bucket, "k", ByteRange::ALL.into()).await;
     assert_eq!(opened.err(), Some(Error::Damaged));
 }
 

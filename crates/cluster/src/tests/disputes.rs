@@ -71,7 +71,8 @@ async fn the_log_names_a_disputed_upload_and_to_obey_it_keeps_the_object() {
     assert!(log.contains("abort") && !log.contains("delete"), "{log}");
 
     let query = ListQuery { limit: 10, ..Default::default() };
-    let list = async || client.list_uploads(bucket, &query, None).await.map(|it| it.entries);
+    let list =
+        async || client.registers.list_uploads(bucket, &query, None).await.map(|it| it.entries);
     assert_eq!(list().await, Err(Error::PossiblyStale));
     assert_eq!(client.list_parts(bucket, "k", id, 0, 10).await, Err(Error::PossiblyStale));
     assert_eq!(client.abort_upload(bucket, "k", id).await, Err(Error::Unavailable));

@@ -14,7 +14,7 @@ async fn framed(put: Put, bytes: &Bytes) -> Put {
 }
 
 async fn found(stage: &Stage) -> ObjectInfo {
-    stage.client.get(&stage.bucket, "k", ByteRange::Nothing.into()).await.unwrap().info
+    stage.client.registers.get(&stage.bucket, "k", ByteRange::Nothing.into()).await.unwrap().info
 }
 
 #[tokio::test(start_paused = true)]

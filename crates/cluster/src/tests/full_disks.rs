@@ -84,9 +84,9 @@ async fn deletes_of_absent_keys_stop_short_of_rounds_and_of_all_that_is_real() {
     }
     let upload = stage.upload_of("aborted", None).await;
     stage.flood(async |_, name| client.delete(bucket, name).await).await;
-    assert_eq!(client.delete_if(bucket, "absent", &|_| true).await, Err(Error::Full));
+    assert_eq!(client.registers.delete_if(bucket, "absent", &|_| true).await, Err(Error::Full));
     client.delete(bucket, &long_name(0)).await.expect("it has a tombstone already");
-    client.delete_if(bucket, "conditional", &|_| true).await.unwrap();
+    client.registers.delete_if(bucket, "conditional", &|_| true).await.unwrap();
     client.abort_upload(bucket, "aborted", upload).await.unwrap();
     client.delete(bucket, "plain").await.unwrap();
 }
@@ -113,7 +113,11 @@ async fn conditional_deletes_that_free_less_than_their_claims_take_stop_short_of
     for number in 0..200 {
         stage.put(&long_name(number), &body(1, 1)).await.unwrap();
     }
-    stage.flood(async |_, name| stage.client.delete_if(&stage.bucket, name, &|_| true).await).await;
+    stage
+        .flood(async |_, name| {
+            stage.client.registers.delete_if(&stage.bucket, name, &|_| true).await
+        })
+        .await;
     stage.client.delete(&stage.bucket, &long_name(199)).await.unwrap();
 }
 
@@ -127,7 +131,8 @@ async fn known_issue_conditional_deletes_of_tiny_objects_are_refused_on_full_dis
     }
     stage.fill_to(&MEMBERS, stage.headroom_bytes()).await;
     for name in &names {
-        let deleted = stage.client.delete_if(&stage.bucket, name, &|it| it.is_some()).await;
+        let deleted =
+            stage.client.registers.delete_if(&stage.bucket, name, &|it| it.is_some()).await;
         assert!(deleted.is_ok(), "an object is not deleted on full disks: {deleted:?}");
     }
 }
@@ -167,7 +172,7 @@ async fn a_disk_with_no_room_at_all_takes_every_delete_that_frees_some() {
     stage.down(&[1]);
     client.delete(bucket, "missed").await.expect("the second has it, and the third makes a quorum");
     stage.obstruct(&MEMBERS.map(|node| (node, "Room", Fate::Ignored)));
-    client.delete_if(bucket, "conditional", &|_| true).await.unwrap();
+    client.registers.delete_if(bucket, "conditional", &|_| true).await.unwrap();
     client.abort_upload(bucket, "aborted", upload).await.unwrap();
 }
 
@@ -267,7 +272,7 @@ async fn a_change_of_tags_that_is_refused_for_lack_of_room_is_not_applied_by_the
     assert_eq!(client.change_tags(bucket, "k", |_| Some(body(2, 100))).await, Err(Error::Full));
     sleep(Stage::config().sweep_every * 2).await;
     stage.down(&[]);
-    let object = client.get(bucket, "k", ByteRange::Nothing.into()).await.unwrap();
+    let object = client.registers.get(bucket, "k", ByteRange::Nothing.into()).await.unwrap();
     assert!(object.metadata == "metadata", "the tags have changed");
 }
 

@@ -113,7 +113,7 @@ async fn a_long_get_outlives_its_source_although_the_key_is_overwritten() {
     let coordinator = &stage.nodes[3];
     let read = crate::ByteRange::ALL.into();
     let (mut object, mut got) =
-        (coordinator.get(&stage.bucket, "k", read).await.unwrap(), Vec::new());
+        (coordinator.registers.get(&stage.bucket, "k", read).await.unwrap(), Vec::new());
     while let Some(piece) = object.body.next().await.unwrap() {
         let was_short = got.len() < 2 * WINDOW;
         got.extend(piece);
@@ -130,7 +130,8 @@ async fn a_long_get_outlives_its_source_although_the_key_is_overwritten() {
 async fn half_read(stage: &Stage, bytes: &bytes::Bytes) -> (u32, crate::Body, Vec<u8>) {
     stage.put("k", bytes).await.unwrap();
     let member = stage.reader_of("k").await % 3 + 1;
-    let get = stage.nodes[member as usize - 1].get(&stage.bucket, "k", ByteRange::ALL.into());
+    let get =
+        stage.nodes[member as usize - 1].registers.get(&stage.bucket, "k", ByteRange::ALL.into());
     let (mut body, mut got) = (get.await.unwrap().body, Vec::new());
     while got.len() < 4 * WINDOW {
         got.extend(body.next().await.unwrap().unwrap());
@@ -260,7 +261,7 @@ async fn a_stream_outlives_an_overwrite_but_never_goes_on_in_the_new_value() {
     let stage = Stage::new().await;
     stage.put("k", &body(1, 9 * WINDOW)).await.unwrap();
     let reader = stage.reader_of("k").await;
-    let open = || stage.client.get(&stage.bucket, "k", ByteRange::ALL.into());
+    let open = || stage.client.registers.get(&stage.bucket, "k", ByteRange::ALL.into());
     let mut held = open().await.unwrap();
     stage.obstruct(&[1, 2, 3].map(|node| (node, "Hold", Fate::Refused)));
     let (mut steady, mut broken) = (open().await.unwrap(), open().await.unwrap());
@@ -359,7 +360,7 @@ async fn the_value_before_a_lost_one_can_be_had_as_possibly_stale_until_the_key_
     assert_eq!(stage.get("k").await, Err(Error::Damaged));
     let read = crate::Read { range: crate::ByteRange::ALL, possibly_stale: true };
     let (mut object, mut bytes) =
-        (node.coordinator.get(&stage.bucket, "k", read).await.unwrap(), Vec::new());
+        (node.coordinator.registers.get(&stage.bucket, "k", read).await.unwrap(), Vec::new());
     while let Some(piece) = object.body.next().await.unwrap() {
         bytes.extend(piece);
     }
@@ -442,7 +443,9 @@ async fn gets_that_have_begun_are_not_cut_short_when_every_disk_is_too_busy() {
     stage.put("k", &bytes).await.unwrap();
     let mut objects = Vec::new();
     for _ in 0..40 {
-        objects.push(stage.client.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap());
+        objects.push(
+            stage.client.registers.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap(),
+        );
     }
     (1..=3).for_each(|disk| stage.slow_disk(disk, Duration::from_millis(50)));
     let bodies = objects.iter_mut().map(|object| drain(&mut object.body));
@@ -462,7 +465,7 @@ async fn a_failed_put_that_has_rotted_does_not_hide_the_metadata_of_the_value_be
     stage.put("k", &failed).await.unwrap_err();
     stage.obstruct(&[]);
     stage.rot(home, &failed[..100]);
-    let head = stage.client.get(&stage.bucket, "k", ByteRange::Nothing.into()).await;
+    let head = stage.client.registers.get(&stage.bucket, "k", ByteRange::Nothing.into()).await;
     assert_eq!(head.map(|object| object.info.attributes), Ok(before.attributes));
 }
 

@@ -44,7 +44,9 @@ async fn no_write_undoes_a_put_that_began_after_its_sender_left_at_any_step() {
                 match kind {
                     "put" => stage.put("k", &body(1, 10)).await.map(drop),
                     "delete" => client.delete(bucket, "k").await.map(drop),
-                    "delete if" => client.delete_if(bucket, "k", &|_| true).await.map(drop),
+                    "delete if" => {
+                        client.registers.delete_if(bucket, "k", &|_| true).await.map(drop)
+                    }
                     "tags" => {
                         client.change_tags(bucket, "k", |_| Some("tags".into())).await.map(drop)
                     }

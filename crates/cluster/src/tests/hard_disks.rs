@@ -130,7 +130,7 @@ async fn a_long_get_from_a_hard_disk_reserves_nine_windows_ahead_unless_memory_i
     for (taken_bytes, windows) in [(0, 9), (transfers.limit() / 2, 2)] {
         let _taken = transfers.take(taken_bytes);
         stage.calls("").await;
-        let get = stage.client.get(&stage.bucket, "long", crate::ByteRange::ALL.into());
+        let get = stage.client.registers.get(&stage.bucket, "long", crate::ByteRange::ALL.into());
         let mut object = get.await.unwrap();
         assert_eq!(transfers.used() - taken_bytes, (windows + 1) * WINDOW as u64);
         assert_eq!(drain(&mut object.body).await, Ok(body(2, 12 * WINDOW)));

@@ -14,7 +14,8 @@ const SECOND: Duration = Duration::from_secs(1);
 async fn overwrite_after_a_get_has_turned_elsewhere(hangs_up: bool) {
     let (stage, size_bytes) = (Stage::new().await, 20 * WINDOW);
     stage.put("k", &body(1, size_bytes)).await.unwrap();
-    let mut object = stage.client.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
+    let mut object =
+        stage.client.registers.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
     let obstacles = |node| [(node, "Read", Fate::Refused), (node, "Open", Fate::Delayed(SECOND))];
     stage.obstruct([1, 2, 3].map(obstacles).as_flattened());
     let patience = if hangs_up { SECOND / 2 } else { 100 * SECOND };

@@ -42,7 +42,8 @@ async fn it_writes_no_bytes_and_takes_the_room_that_a_copy_would() {
     for mode in MODES {
         let (stage, source) = Stage::with_a_source(mode).await;
         let linked = stage.link(&source).await.unwrap();
-        let mut read = stage.client.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
+        let mut read =
+            stage.client.registers.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
         assert_eq!((read.info.version, &read.metadata[..]), (linked.version, &b"new"[..]));
         assert_eq!(drain(&mut read.body).await, Ok(body(1, LONG)));
         drop(read);
@@ -63,8 +64,12 @@ async fn either_version_outlasts_the_other() {
         ids.rotate_left(keeps_the_source.into());
         stage.client.delete_version(&stage.bucket, "k", ids[0], Default::default()).await.unwrap();
         let address = Address { name: "k", version_id: Some(ids[1]) };
-        let mut kept =
-            stage.client.get(&stage.bucket, address, ByteRange::ALL.into()).await.unwrap();
+        let mut kept = stage
+            .client
+            .registers
+            .get(&stage.bucket, address, ByteRange::ALL.into())
+            .await
+            .unwrap();
         assert_eq!(drain(&mut kept.body).await, Ok(body(1, LONG)));
     }
 }

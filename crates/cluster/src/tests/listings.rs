@@ -18,7 +18,7 @@ async fn spread() -> Stage {
 async fn list_all(stage: &Stage, mut query: ListQuery) -> Result<Vec<String>, Error> {
     let mut all = Vec::new();
     loop {
-        let page = stage.client.list(&stage.bucket, &query).await?;
+        let page = stage.client.registers.list(&stage.bucket, &query).await?;
         let mut names: Vec<_> =
             page.entries.into_iter().map(|(name, _)| name).chain(page.prefixes).collect();
         assert!(names.len() == query.limit || (names.len() < query.limit && page.next.is_none()));
@@ -161,7 +161,7 @@ async fn well_disks_keep_their_tombstones_to_themselves() {
     );
     assert_eq!(stage.calls("").await.len(), 5, "one call to each disk");
     let query = ListQuery { limit: 1000, ..Default::default() };
-    let versions = stage.client.list_versions(&stage.bucket, &query, None).await.unwrap();
+    let versions = stage.client.registers.list_versions(&stage.bucket, &query, None).await.unwrap();
     assert_eq!((versions.entries.len(), stage.calls("").await.len()), (live.len(), 5));
     for (limit, delimiter) in
         [1, 2, 100].into_iter().zip([None, Some("/".into()), Some("/".into())])
@@ -221,7 +221,7 @@ async fn a_listing_over_tombstones_asks_for_longer_pages_only_while_there_is_mem
         stage.calls("Scan").await.len() / 3
     };
     assert_eq!(rounds().await, 3);
-    let memory = &stage.client.long_rounds;
+    let memory = &stage.client.registers.long_rounds;
     let _others = memory.take(memory.limit());
     assert_eq!(rounds().await, 1000usize.div_ceil(64));
 }

@@ -56,7 +56,11 @@ async fn put_behind_the_thirds_back() -> [Result<(), Error>; 3] {
     let put = stage.put("k", &body(1, LONG)).await.map(drop);
     stage.down(&[1]);
     let query = ListQuery { limit: 9, ..ListQuery::default() };
-    [put, stage.get("k").await.map(drop), stage.client.list(&stage.bucket, &query).await.map(drop)]
+    [
+        put,
+        stage.get("k").await.map(drop),
+        stage.client.registers.list(&stage.bucket, &query).await.map(drop),
+    ]
 }
 
 #[tokio::test(start_paused = true)]

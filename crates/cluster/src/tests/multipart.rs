@@ -142,7 +142,7 @@ async fn uploads_are_listed_by_key_and_then_by_age() {
     let list = async |after: Option<&str>, after_id, limit| {
         let (after, delimiter) = (after.map(String::from), Some("/".into()));
         let query = ListQuery { after, delimiter, limit, ..Default::default() };
-        stage.client.list_uploads(&stage.bucket, &query, after_id).await.unwrap()
+        stage.client.registers.list_uploads(&stage.bucket, &query, after_id).await.unwrap()
     };
     assert_eq!(list(None, None, 3).await.entries, uploads[..3]);
     assert_eq!(list(Some("a"), Some(uploads[0].1), 2).await.entries, uploads[1..3]);
@@ -390,7 +390,7 @@ async fn a_completion_whose_claim_has_rotted_does_not_happen_twice() {
     {
         let stage = Stage::new().await;
         let id = rot_a_failed_completion(&stage, &[1], is_conditional).await;
-        let get = || stage.client.get(&stage.bucket, "k", ByteRange::ALL.into());
+        let get = || stage.client.registers.get(&stage.bucket, "k", ByteRange::ALL.into());
         let size = async || get().await.map(|object| object.info.size_bytes);
         if is_deleted {
             stage.down(&[2]);
@@ -517,7 +517,7 @@ async fn a_disputed_upload_can_be_found_and_keeps_no_bucket() {
     let id = dispute_an_upload(&stage).await;
     let list = async |possibly_stale| {
         let query = ListQuery { limit: 10, possibly_stale, ..Default::default() };
-        stage.client.list_uploads(&stage.bucket, &query, None).await.map(|it| it.entries)
+        stage.client.registers.list_uploads(&stage.bucket, &query, None).await.map(|it| it.entries)
     };
     assert_eq!(list(false).await, Err(Error::PossiblyStale));
     assert_eq!(list(true).await, Ok(vec![("k".to_owned(), id)]));

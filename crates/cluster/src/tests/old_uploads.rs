@@ -24,7 +24,8 @@ async fn names(stage: &Stage, prefix: &str, after: Option<&str>, limit: usize) -
     let mut query = ListQuery { prefix, after, limit, ..ListQuery::default() };
     let (mut names, mut after_id) = (Vec::new(), None);
     loop {
-        let page = stage.client.list_uploads(&stage.bucket, &query, after_id).await.unwrap();
+        let page =
+            stage.client.registers.list_uploads(&stage.bucket, &query, after_id).await.unwrap();
         (query.after, after_id) = (page.next, page.entries.last().map(|(_, id)| *id));
         names.extend(page.entries.into_iter().map(|(name, _)| name));
         if query.after.is_none() {
@@ -55,7 +56,7 @@ async fn a_key_marker_alone_skips_no_old_upload_of_that_key_with_zeros_added() {
 async fn a_common_prefix_that_ends_with_a_zero_hides_no_upload_of_a_shorter_key() {
     let stage = with_old_uploads().await;
     let query = ListQuery { delimiter: Some("\0".into()), limit: 9, ..ListQuery::default() };
-    let page = stage.client.list_uploads(&stage.bucket, &query, None).await.unwrap();
+    let page = stage.client.registers.list_uploads(&stage.bucket, &query, None).await.unwrap();
     assert_eq!(Vec::from_iter(page.entries.iter().map(|(name, _)| name)), ["a", "a", "a", "b"]);
     assert_eq!(page.prefixes, ["a\0"]);
 }

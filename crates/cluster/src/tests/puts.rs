@@ -446,7 +446,12 @@ async fn a_put_that_one_member_has_flushed_is_refused_as_too_large_only_if_it_ha
         };
         stage.calls("").await;
         stage.down(&[3]);
-        stage.client.settle_claim(key::object(&stage.bucket, "k").unwrap()).await.unwrap();
+        stage
+            .client
+            .registers
+            .settle_claim(key::object(&stage.bucket, "k").unwrap())
+            .await
+            .unwrap();
         let found = stage.get("k").await.map(|it| it == bytes);
         match is_conditional {
             true => assert_eq!((answer, found), (Err(Error::TooLarge), Err(Error::NoSuchKey))),

@@ -34,7 +34,8 @@ async fn tight_stage() -> (Stage, Vec<Upload>) {
 }
 
 async fn open(stage: &Stage, windows_read: usize) -> (Body, Vec<u8>) {
-    let object = stage.client.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
+    let object =
+        stage.client.registers.get(&stage.bucket, "k", ByteRange::ALL.into()).await.unwrap();
     let (mut body, mut got) = (object.body, Vec::new());
     while got.len() < windows_read * WINDOW {
         got.extend(body.next().await.unwrap().unwrap());
@@ -192,7 +193,8 @@ async fn get_beside_slow_downloads_through(nodes: &[usize]) {
     let download = async |n: u32| {
         sleep(4 * SECOND * n / SLOW_CLIENTS).await;
         let (node, name) = (&stage.nodes[nodes[n as usize % nodes.len()]], video(n));
-        let mut object = node.get(&stage.bucket, &*name, ByteRange::ALL.into()).await.unwrap();
+        let mut object =
+            node.registers.get(&stage.bucket, &*name, ByteRange::ALL.into()).await.unwrap();
         while object.body.next_blocks().await.unwrap().is_some() {
             sleep(4 * SECOND).await;
         }

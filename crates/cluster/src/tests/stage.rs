@@ -174,7 +174,7 @@ impl Stage {
     }
 
     pub async fn read(&self, name: &str, read: Read) -> Result<Bytes, Error> {
-        let mut object = self.client.get(&self.bucket, name, read).await?;
+        let mut object = self.client.registers.get(&self.bucket, name, read).await?;
         assert_eq!(object.metadata, "metadata");
         drain(&mut object.body).await
     }
@@ -267,7 +267,7 @@ impl Stage {
     /// The disk that gets of `name` read from.
     pub async fn reader_of(&self, name: &str) -> u32 {
         self.calls("").await;
-        self.client.get(&self.bucket, name, ByteRange::Nothing.into()).await.unwrap();
+        self.client.registers.get(&self.bucket, name, ByteRange::Nothing.into()).await.unwrap();
         self.calls("Open").await[0].0
     }
 }

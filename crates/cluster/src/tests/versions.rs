@@ -18,7 +18,10 @@ async fn enabled() -> Stage {
 
 async fn get_by_id(stage: &Stage, name: &str, id: VersionId) -> Result<Bytes, Error> {
     let address = Address { name, version_id: Some(id) };
-    drain(&mut stage.client.get(&stage.bucket, address, ByteRange::ALL.into()).await?.body).await
+    drain(
+        &mut stage.client.registers.get(&stage.bucket, address, ByteRange::ALL.into()).await?.body,
+    )
+    .await
 }
 
 async fn remove(stage: &Stage, name: &str, id: VersionId) -> Result<bool, Error> {
@@ -45,7 +48,12 @@ pub(super) async fn list(stage: &Stage, mut query: ListQuery, of_versions: bool)
     loop {
         let (entries, prefixes): (Vec<Line>, _);
         if of_versions {
-            let page = stage.client.list_versions(&stage.bucket, &query, after_id).await.unwrap();
+            let page = stage
+                .client
+                .registers
+                .list_versions(&stage.bucket, &query, after_id)
+                .await
+                .unwrap();
             after_id = page.entries.last().map(|(_, it)| it.marker());
             entries = page
                 .entries
@@ -54,7 +62,7 @@ pub(super) async fn list(stage: &Stage, mut query: ListQuery, of_versions: bool)
                 .collect();
             (prefixes, query.after) = (page.prefixes, page.next);
         } else {
-            let page = stage.client.list(&stage.bucket, &query).await.unwrap();
+            let page = stage.client.registers.list(&stage.bucket, &query).await.unwrap();
             entries = page
                 .entries
                 .into_iter()
@@ -126,6 +134,7 @@ async fn gets_and_every_page_of_listings_follow_a_plain_model_however_unequal_th
                 )),
                 4 => client.delete(bucket, name).await.unwrap().marker.map(|it| (it, None)),
                 5 => client
+                    .registers
                     .delete_if(bucket, name, &|_| true)
                     .await
                     .unwrap()
@@ -177,7 +186,11 @@ async fn a_listing_repeats_nothing_after_a_null_version_that_has_left_no_trace()
     stage.put("k", &body(1, 10)).await.unwrap();
     let after_null_of = async |name: &str| {
         let query = ListQuery { after: Some(name.into()), limit: 9, ..ListQuery::default() };
-        let page = stage.client.list_versions(&stage.bucket, &query, Some(VersionId::Null)).await;
+        let page = stage
+            .client
+            .registers
+            .list_versions(&stage.bucket, &query, Some(VersionId::Null))
+            .await;
         page.map(|it| it.entries.len())
     };
     assert_eq!(after_null_of("k").await, Err(Error::LostMarker));
@@ -192,13 +205,13 @@ async fn a_listing_repeats_nothing_after_a_null_version_that_was_replaced() {
         stage.put("k", &body(1, 10)).await.unwrap();
     }
     let mut query = ListQuery { limit: 2, ..ListQuery::default() };
-    let first = stage.client.list_versions(&stage.bucket, &query, None).await.unwrap();
+    let first = stage.client.registers.list_versions(&stage.bucket, &query, None).await.unwrap();
     let last = first.entries[1].1.info.version_id;
     assert_eq!(last, VersionId::Null);
     stage.set_versioning(Suspended).await;
     stage.put("k", &body(2, 10)).await.unwrap();
     query.after = first.next;
-    let second = stage.client.list_versions(&stage.bucket, &query, Some(last)).await;
+    let second = stage.client.registers.list_versions(&stage.bucket, &query, Some(last)).await;
     assert_eq!(second.err(), Some(Error::LostMarker));
 }
 
@@ -211,8 +224,12 @@ async fn a_listing_goes_on_with_the_next_key_after_a_null_version_that_is_the_ol
         stage.put(name, &body(2, 10)).await.unwrap();
     }
     let query = ListQuery { after: Some("k".into()), limit: 9, ..ListQuery::default() };
-    let page =
-        stage.client.list_versions(&stage.bucket, &query, Some(VersionId::Null)).await.unwrap();
+    let page = stage
+        .client
+        .registers
+        .list_versions(&stage.bucket, &query, Some(VersionId::Null))
+        .await
+        .unwrap();
     assert_eq!(Vec::from_iter(page.entries.iter().map(|(name, _)| name)), ["later"]);
     assert_eq!(page.next, None);
 }
@@ -227,7 +244,8 @@ async fn a_listing_goes_on_after_versions_that_were_deleted_as_they_were_listed(
     }
     let (mut query, mut after_id) = (ListQuery { limit: 1, ..ListQuery::default() }, None);
     while let Some(id) = ids.pop() {
-        let page = stage.client.list_versions(&stage.bucket, &query, after_id).await.unwrap();
+        let page =
+            stage.client.registers.list_versions(&stage.bucket, &query, after_id).await.unwrap();
         let (_, listed) = page.entries[0];
         assert_eq!((listed.info.version_id, listed.is_latest), (id, true));
         assert_eq!(stage.client.delete_bucket(stage.bucket.id).await, Err(Error::BucketNotEmpty));

@@ -28,7 +28,7 @@ impl Coordinator {
             }
         };
         let (bucket, name) = (bucket.id, Name::hash(&bucket.name));
-        let latest = || self.latest_map();
+        let latest = || self.registers.latest_map();
         self.ask_every_partition(Op::DeletedDates { bucket, name }, gather, latest).await?;
         match table.bequest(name) {
             dates if dates.named.is_empty() => Ok(()),

@@ -23,7 +23,7 @@ impl Coordinator {
         if let Ok(found) = find(&self.node.peek_map()) {
             return Ok(Ok(found));
         }
-        Ok(find(&*Box::pin(self.latest_map()).await?))
+        Ok(find(&*Box::pin(self.registers.latest_map()).await?))
     }
 
     /// A bucket, to pass to a request on its objects.
@@ -46,7 +46,7 @@ impl Coordinator {
     ///
     /// The registry may be out of reach of this node alone. Most nodes then speak for it.
     pub async fn current_map(self: &Arc<Self>) -> Result<Arc<Map>, Error> {
-        if let Ok(map) = self.latest_map().await {
+        if let Ok(map) = self.registers.latest_map().await {
             return Ok(map);
         }
         self.guard.learn_from_most_nodes().await.map_err(|_| Error::Unavailable)?;
@@ -55,7 +55,7 @@ impl Coordinator {
 
     /// Every bucket, in order of name. While the registry is down, most nodes' maps serve instead.
     pub async fn buckets(self: &Arc<Self>) -> Result<Vec<Arc<Bucket>>, Error> {
-        self.latest_map().await.ok();
+        self.registers.latest_map().await.ok();
         Ok(self.confirmed_map().await?.buckets().cloned().collect())
     }
 
@@ -67,9 +67,9 @@ impl Coordinator {
         access: BucketAccess,
     ) -> Result<(), Error> {
         // A restored registry would give away a name that is taken.
-        if self.latest_map().await?.bucket_named(name).is_none() {
+        if self.registers.latest_map().await?.bucket_named(name).is_none() {
             self.confirmed_map().await?;
-            self.require_room_for_bucket(name).await?;
+            self.registers.require_room_for_bucket(name).await?;
         }
         let created_ms = self.node.env.runtime.wall_ms();
         let create = Change::CreateBucket { name: name.into(), created_ms, grouping_depth, access };
@@ -82,7 +82,7 @@ impl Coordinator {
     /// Done if the bucket exists, and no removal that has been answered can still take it.
     pub async fn keep_bucket(self: &Arc<Self>, name: &str) -> Result<(), Error> {
         let id = self.node.peek_map().bucket_named(name).ok_or(Error::Unavailable)?.id;
-        self.settle_bucket(id, Access::Write).await.or(Err(Error::Unavailable))?;
+        self.registers.settle_bucket(id, Access::Write).await.or(Err(Error::Unavailable))?;
         self.node.peek_map().bucket(id).map(drop).ok_or(Error::Unavailable)
     }
 
@@ -93,7 +93,8 @@ impl Coordinator {
     /// A put that failed may show up later, but a read reopens the bucket before it shows an object.
     /// Otherwise the disks keep it, for an operator to revive or purge.
     pub async fn delete_bucket(self: &Arc<Self>, id: BucketId) -> Result<(), Error> {
-        let bucket = self.latest_map().await?.bucket(id).cloned().ok_or(Error::NoSuchBucket)?;
+        let bucket =
+            self.registers.latest_map().await?.bucket(id).cloned().ok_or(Error::NoSuchBucket)?;
         // A bucket that is in use must not be closed just to find that out.
         self.require_empty(&bucket).await?;
         let map = self.change(Change::CloseBucket { bucket: bucket.id }).await?;
@@ -104,7 +105,7 @@ impl Coordinator {
             self.bequeath_dates(&bucket).await
         };
         if let Err(error) = wind_up.await {
-            self.reopen_bucket(bucket.id, closing).await.ok();
+            self.registers.reopen_bucket(bucket.id, closing).await.ok();
             return Err(error);
         }
         self.change(Change::RemoveBucket { bucket: bucket.id, closing }).await.map(drop)
@@ -114,7 +115,7 @@ impl Coordinator {
         // The doubt of a bucket is about what may have come back, and not about what is missing.
         let possibly_stale = bucket.in_doubt && self.node.peek_map().doubted().next().is_none();
         let query = ListQuery { limit: 1, possibly_stale, ..ListQuery::default() };
-        let listing = self.list_versions(bucket, &query, None).await?;
+        let listing = self.registers.list_versions(bucket, &query, None).await?;
         if listing.entries.is_empty() { Ok(()) } else { Err(Error::BucketNotEmpty) }
     }
 

@@ -67,9 +67,9 @@ impl Coordinator {
 
     /// Ends an upload without an object.
     pub async fn abort(self: &Arc<Self>, key: Key, id: UploadId) -> Result<(), Error> {
-        let mut proposer = Proposer::prepare(self, &key).await?;
+        let mut proposer = Proposer::prepare(&self.registers, &key).await?;
         let upload = key::upload_for(&key, id);
-        let finding = self.read_quorum(&upload, Goal::Stat).await?;
+        let finding = self.registers.read_quorum(&upload, Goal::Stat).await?;
         let record = finding.holding.as_ref().and_then(ObjectInfo::of);
         let disputed = record.filter(|it| it.version.is_disputed());
         match disputed {
@@ -78,10 +78,11 @@ impl Coordinator {
         }
         let freed_bytes = async {
             // Parts that cannot be listed must not keep their room.
-            let parts = self.parts(&upload, 0, usize::from(u16::MAX)).await;
+            let parts = self.registers.parts(&upload, 0, usize::from(u16::MAX)).await;
             Ok(parts.map_or(u64::MAX, |parts| parts.iter().map(|(_, it)| it.size_bytes).sum()))
         };
-        Box::pin(self.require_room_for_claim(&key, EntryFor::Ending, freed_bytes)).await?;
+        Box::pin(self.registers.require_room_for_claim(&key, EntryFor::Ending, freed_bytes))
+            .await?;
         let ends = Some(Ending { upload: id, replaces: None });
         let claim = Claim { ends, ..Claim::NOTHING };
         proposer.propose(claim).await?;
@@ -103,31 +104,33 @@ impl Coordinator {
         }
         let count = u16::try_from(parts.len()).map_err(|_| Error::TooLarge)?;
         let mut proposer = match condition {
-            Some(_) => Proposer::prepare_to_check(self, &key).await?,
-            None => Proposer::prepare(self, &key).await?,
+            Some(_) => Proposer::prepare_to_check(&self.registers, &key).await?,
+            None => Proposer::prepare(&self.registers, &key).await?,
         };
         proposer.await_date().await?;
         let upload = key::upload_for(&key, id);
         loop {
             // The record is read last, as the parts of an upload that has ended are missing too.
             let found = self.find_parts(&upload, parts).await;
-            let record = self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
+            let record = self.registers.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
             let found = found?;
             let sizes = Vec::from_iter(found.iter().map(|it| it.size_bytes));
             let size_bytes = sizes.iter().sum();
-            self.require_fit(&key, Geometry::linked_bytes(&sizes)).await?;
+            self.registers.require_fit(&key, Geometry::linked_bytes(&sizes)).await?;
             // Too few larger uploads fit on a disk for their entries to fill its headroom.
             if size_bytes < self.node.config.min_part_bytes {
-                self.require_room_for_entry(&key, EntryFor::Ending).await?;
+                self.registers.require_room_for_entry(&key, EntryFor::Ending).await?;
             }
             let (Placement { id: version_id, version, dating, .. }, only) = match condition {
                 Some(condition) => {
-                    let (placement, replaced) =
-                        self.place_if(&mut proposer, &blind_to_markers(condition)).await?;
+                    let (placement, replaced) = self
+                        .registers
+                        .place_if(&mut proposer, &blind_to_markers(condition))
+                        .await?;
                     (placement, Some(Replaced::only(&replaced)))
                 }
                 None => {
-                    let placement = self.choose_version(&key, Author::Claim).await?;
+                    let placement = self.registers.choose_version(&key, Author::Claim).await?;
                     // The ballot could not be confirmed now, and the counter is not of its epoch.
                     if placement.version.epoch > proposer.epoch().0 {
                         proposer.prepare_again().await?;
@@ -179,7 +182,7 @@ impl Coordinator {
         upload: &Key,
         parts: &Listed,
     ) -> Result<Vec<ObjectInfo>, Error> {
-        let uploaded = self.parts(upload, 0, usize::from(u16::MAX)).await?;
+        let uploaded = self.registers.parts(upload, 0, usize::from(u16::MAX)).await?;
         let find = |(index, &(number, etag)): (usize, &(u16, [u8; 16]))| {
             let found = uploaded.binary_search_by_key(&number, |(number, _)| *number).ok();
             let part = found.map(|at| uploaded[at].1).filter(|part| part.attributes.etag == etag);

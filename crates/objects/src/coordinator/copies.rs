@@ -77,7 +77,7 @@ impl Coordinator {
                 return None;
             }
             let ask = Op::Room { size_bytes: size_bytes + due_bytes, replaces: None };
-            let answer = self.ask_for_room(route, seat, ask, false).await;
+            let answer = self.registers.ask_for_room(route, seat, ask, false).await;
             matches!(answer, Err(Refusal::Full | Refusal::TooLarge)).then_some(seat)
         });
         let full = Vec::from_iter(join_all(asked).await.into_iter().flatten());

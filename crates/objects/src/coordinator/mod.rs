@@ -26,7 +26,12 @@ use crate::{Node, RestoreGuard};
 /// Carries out clients' requests.
 #[repr(align(128))]
 pub struct Coordinator {
-    registers: Arc<Registers>,
+    /// The node that it runs on.
+    pub node: Arc<Node>,
+    /// That node's guard against restores.
+    pub guard: Arc<RestoreGuard>,
+    /// What objects are made of.
+    pub registers: Arc<Registers>,
     barriers: in_force::Barriers,
     copies: copies::Copies,
     /// Is told of all that this node expires.
@@ -38,18 +43,12 @@ impl Coordinator {
     pub fn new(node: Arc<Node>, guard: Arc<RestoreGuard>) -> Arc<Self> {
         let (barriers, copies) = (in_force::Barriers::new(&node), Default::default());
         Arc::new(Self {
-            registers: Registers::new(node, guard),
+            registers: Registers::new(node.clone(), guard.clone()),
+            node,
+            guard,
             barriers,
             copies,
             on_expiry: Default::default(),
         })
-    }
-}
-
-impl std::ops::Deref for Coordinator {
-    type Target = Arc<Registers>;
-
-    fn deref(&self) -> &Arc<Registers> {
-        &self.registers
     }
 }

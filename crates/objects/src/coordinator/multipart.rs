@@ -43,7 +43,7 @@ impl Coordinator {
             UploadId(u128::from(created_ms) << 64 | u128::from(self.node.env.runtime.random()));
         let upload = key::new_upload(bucket, name, id, self.node.peek_map().active_level())?;
         let empty = Source::Inline(Vec::new());
-        self.require_room(&upload, 0, metadata.len()).await?;
+        self.registers.require_room(&upload, 0, metadata.len()).await?;
         let attributes = Attributes { extension: lock.into(), ..Attributes::default() };
         self.write_object(&upload, attributes, metadata, empty, 0).await?;
         Ok(id)
@@ -56,7 +56,7 @@ impl Coordinator {
         name: &str,
         id: UploadId,
     ) -> Result<Bytes, Error> {
-        self.metadata(key::upload(bucket, name, id)?).await?.ok_or(Error::NoSuchUpload)
+        self.registers.metadata(key::upload(bucket, name, id)?).await?.ok_or(Error::NoSuchUpload)
     }
 
     /// Begins a put of one part, which replaces any of the same number.
@@ -88,21 +88,22 @@ impl Coordinator {
         let upload = key::upload_of(part);
         self.settle_endings(&upload, None).await?;
         let is_same = |it: ObjectStat| (it.attributes.etag, it.size_bytes) == (etag, size_bytes);
-        let replaced = self.read_quorum(part, Goal::Stat).await.map(|it| it.holding?.object);
+        let replaced =
+            self.registers.read_quorum(part, Goal::Stat).await.map(|it| it.holding?.object);
         let (needs_turn, mut turn) = (!replaced.is_ok_and(|it| it.is_none_or(is_same)), None);
         if needs_turn {
             // If a crowd of parts leaves no time for its turn, it goes on as one that has lost it.
-            turn = self.lock(&key::object_of(&upload)).await.ok();
+            turn = self.registers.lock(&key::object_of(&upload)).await.ok();
             self.settle_endings(&upload, turn.as_ref()).await?;
         }
-        self.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
+        self.registers.stat(&upload, false).await?.ok_or(Error::NoSuchUpload)?;
 
         let attributes = Attributes { etag, overhead_bytes, ..Attributes::default() };
         let info = self.write_object(part, attributes, metadata, body, size_bytes).await?;
         self.settle_endings(&upload, turn.as_ref()).await.map_err(once_sent)?;
-        if self.stat(&upload, false).await.map_err(once_sent)?.is_none() {
+        if self.registers.stat(&upload, false).await.map_err(once_sent)?.is_none() {
             // The ending may have come too early to delete it.
-            self.erase(part).await.map_err(once_sent)?;
+            self.registers.erase(part).await.map_err(once_sent)?;
             // It has lost its turn.
             if needs_turn {
                 return Err(Error::Unavailable);
@@ -118,7 +119,7 @@ impl Coordinator {
         upload: &Key,
         turn: Option<&Lock>,
     ) -> Result<(), Error> {
-        self.settle_any_claim(&key::object_of(upload), turn).await.map_err(unconditional)
+        self.registers.settle_any_claim(&key::object_of(upload), turn).await.map_err(unconditional)
     }
 
     /// Fails unless the upload is open, and no completion can still undo the parts that were read
@@ -142,7 +143,7 @@ impl Coordinator {
         number: u16,
     ) -> Result<Bytes, Error> {
         let part = key::part(&key::upload(bucket, name, id)?, number);
-        self.metadata(part).await?.ok_or(Error::InvalidPart(number))
+        self.registers.metadata(part).await?.ok_or(Error::InvalidPart(number))
     }
 
     /// The first `limit` parts whose numbers are above `after`.
@@ -155,7 +156,7 @@ impl Coordinator {
         limit: usize,
     ) -> Result<Vec<(u16, ObjectInfo)>, Error> {
         let upload = key::upload(bucket, name, id)?;
-        let parts = self.parts(&upload, after, limit).await;
+        let parts = self.registers.parts(&upload, after, limit).await;
         if parts.as_ref().is_ok_and(|parts| !parts.is_empty()) {
             self.settle_endings(&upload, None).await?;
         }
@@ -171,6 +172,6 @@ impl Coordinator {
         id: UploadId,
     ) -> Result<Key, Error> {
         let upload = key::upload(bucket, name, id)?;
-        self.stat(&upload, false).await?.map(|_| upload).ok_or(Error::NoSuchUpload)
+        self.registers.stat(&upload, false).await?.map(|_| upload).ok_or(Error::NoSuchUpload)
     }
 }

@@ -73,10 +73,12 @@ impl Coordinator {
         body: Body,
         metadata: impl FnOnce(Description) -> Option<Bytes>,
     ) -> Result<ObjectInfo, Error> {
-        let mut proposer = Proposer::prepare_to_check(self, key).await?;
+        let mut proposer = Proposer::prepare_to_check(&self.registers, key).await?;
         proposer.await_date().await?;
-        let Object { info, metadata: now, .. } =
-            self.open_subject(&Subject::Current(key.clone()), ByteRange::Nothing.into()).await?;
+        let Object { info, metadata: now, .. } = self
+            .registers
+            .open_subject(&Subject::Current(key.clone()), ByteRange::Nothing.into())
+            .await?;
         let untagged = |it: &ObjectInfo| {
             let put = (it.version_id, it.version.epoch, it.version.counter, it.version.writer);
             (put, it.size_bytes, lasting_attributes(it.attributes))
@@ -87,9 +89,9 @@ impl Coordinator {
         let now = Description { metadata: now, tags_apart: self.tags_apart(key, &info).await? };
         let metadata = metadata(now).ok_or(Error::Damaged)?;
         let (mut version_id, mut version) = (VersionId::Null, next_step(info.version));
-        if self.has_versions(key) {
+        if self.registers.has_versions(key) {
             let is_same = |now: Option<&ObjectInfo>| now == Some(&info);
-            let (placement, _) = self.place_if(&mut proposer, &is_same).await?;
+            let (placement, _) = self.registers.place_if(&mut proposer, &is_same).await?;
             (version_id, version) = (placement.id, placement.version);
         }
         let (body, size_bytes) = match body {
@@ -119,7 +121,7 @@ impl Coordinator {
         metadata_bytes: usize,
     ) -> Result<Source, Error> {
         let register = key::register(null, source.version_id);
-        let in_its_place = self.link_if_room(&register, source, metadata_bytes).await?;
+        let in_its_place = self.registers.link_if_room(&register, source, metadata_bytes).await?;
         if id == source.version_id {
             return Ok(in_its_place);
         }

@@ -68,8 +68,8 @@ impl Coordinator {
     /// writes a delete marker.
     pub async fn delete(self: &Arc<Self>, bucket: &Bucket, name: &str) -> Result<Deletion, Error> {
         let key = key::object(bucket, name)?;
-        let _turn = self.turn_to_delete(&key).await?;
-        self.require_room_to_delete(&key).await?;
+        let _turn = self.registers.turn_to_delete(&key).await?;
+        self.registers.require_room_to_delete(&key).await?;
         let written = self.write(&key, Content::Tombstone, 0).await?;
         let marker = written.is_marker().then_some(written.version_id);
         Ok(Deletion { version: written.version, marker })
@@ -247,13 +247,14 @@ impl Put {
         let put_stream = match &mut self.put_stream {
             Some(put_stream) => put_stream,
             unset => {
-                Box::pin(self.coordinator.require_fit(key, self.size_bytes)).await?;
-                Box::pin(self.coordinator.require_room(key, self.size_bytes, 0)).await?;
-                self.coordinator.require_disk_time(key, self.size_bytes).await?;
+                Box::pin(self.coordinator.registers.require_fit(key, self.size_bytes)).await?;
+                Box::pin(self.coordinator.registers.require_room(key, self.size_bytes, 0)).await?;
+                self.coordinator.registers.require_disk_time(key, self.size_bytes).await?;
                 self.promise = None;
                 self.coordinator.node.admit_commit(key, self.size_bytes)?;
                 unset.insert(Box::new(
-                    Box::pin(PutStream::new(&self.coordinator, key, self.size_bytes)).await?,
+                    Box::pin(PutStream::new(&self.coordinator.registers, key, self.size_bytes))
+                        .await?,
                 ))
             }
         };
@@ -278,14 +279,21 @@ impl Put {
                 let lease = Box::pin(put_stream.finish()).await?;
                 // The others may have had ample room when this began, and no longer.
                 if put_stream.has_outgrown_a_member() {
-                    Box::pin(self.coordinator.require_room(&key, self.size_bytes, metadata_bytes))
-                        .await?;
+                    Box::pin(self.coordinator.registers.require_room(
+                        &key,
+                        self.size_bytes,
+                        metadata_bytes,
+                    ))
+                    .await?;
                 }
                 Source::Streamed(lease)
             }
             None => {
-                self.coordinator.require_room(&key, self.size_bytes, metadata_bytes).await?;
-                self.coordinator.require_disk_time(&key, self.size_bytes).await?;
+                self.coordinator
+                    .registers
+                    .require_room(&key, self.size_bytes, metadata_bytes)
+                    .await?;
+                self.coordinator.registers.require_disk_time(&key, self.size_bytes).await?;
                 self.promise = None;
                 Source::Inline(std::mem::take(&mut self.window))
             }
@@ -331,7 +339,7 @@ impl Put {
         let undated = self.undated(etag);
         self.confine(async {
             let (mut proposer, Placement { id, version, dating, .. }) =
-                coordinator.prepare_if(&key, condition).await?;
+                coordinator.registers.prepare_if(&key, condition).await?;
             let attributes = coordinator.attributes_of_claim(&key, id, undated, dating).await?;
             coordinator.admit_inline(&key, &body)?;
             let write = Some(Write { id, version, object: Some((attributes, metadata)) });

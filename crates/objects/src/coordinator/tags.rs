@@ -45,14 +45,15 @@ impl Coordinator {
     ) -> Result<Option<ObjectInfo>, Error> {
         let address = address.into();
         let (subject, null) = (Subject::of(bucket, address)?, key::object(bucket, address.name)?);
-        let proposer = Proposer::prepare_to_check(self, &null).await.map_err(unconditional)?;
+        let proposer =
+            Proposer::prepare_to_check(&self.registers, &null).await.map_err(unconditional)?;
         let Object { info, metadata, .. } =
-            shown(address, self.open_subject(&subject, ByteRange::Nothing.into()).await)?;
+            shown(address, self.registers.open_subject(&subject, ByteRange::Nothing.into()).await)?;
         let key = key::register(&null, info.version_id);
         let metadata = retag(&metadata).ok_or(Error::Damaged)?;
         let tags_id = Some(Tagged::id_from(self.node.env.runtime.random()));
         let attributes = Attributes { tags_id, ..info.attributes };
-        let body = self.link_if_room(&key, &info, metadata.len()).await?;
+        let body = self.registers.link_if_room(&key, &info, metadata.len()).await?;
         let epoch = proposer.epoch();
         let retagged = ObjectInfo { version: next_step(info.version), attributes, ..info };
         match propose(proposer, retagged, metadata, body).await {
@@ -71,7 +72,12 @@ impl Coordinator {
         version: Version,
         epoch: Epoch,
     ) -> bool {
-        let now = self.read_quorum(key, Goal::Stat).await.ok().and_then(|finding| finding.holding);
+        let now = self
+            .registers
+            .read_quorum(key, Goal::Stat)
+            .await
+            .ok()
+            .and_then(|finding| finding.holding);
         now.filter(|now| !now.is_damaged() && now.version.step == 0)
             .filter(|now| !now.version.is_same_write(version))
             .is_some_and(|now| now.version > version && now.version.epoch >= epoch.0)
@@ -96,17 +102,19 @@ impl Coordinator {
         has_own_tags: fn(&[u8]) -> bool,
     ) -> Result<(Object, Option<Bytes>), Error> {
         let key = key::object(bucket, address.name)?;
-        let mut object = self.get(bucket, address, read).await?;
+        let mut object = self.registers.get(bucket, address, read).await?;
         while object.info.version_id == VersionId::Null
             && (object.has_outdated_tags || !has_own_tags(&object.metadata))
         {
             let (before, tags) =
                 (object.info, alone::allowed(self.tags_apart(&key, &object.info)).await?);
             // Meanwhile they may have been swept with their object, or have come into doubt with it.
-            if alone::allowed(self.stat(&key, read.possibly_stale)).await == Ok(Some(before)) {
+            if alone::allowed(self.registers.stat(&key, read.possibly_stale)).await
+                == Ok(Some(before))
+            {
                 return Ok((object, tags));
             }
-            object = self.get(bucket, address, read).await?;
+            object = self.registers.get(bucket, address, read).await?;
             if owns(&object.info, Tagged::of(&before)) {
                 return Ok((object, tags));
             } else if object.info.version > before.version {
@@ -128,7 +136,8 @@ impl Coordinator {
         }
         let mut register = key::tags(key, Tagged::of(object));
         if Tagged::of(object).may_inherit() {
-            let found = self.enumerate_beside(key, key::tags_apart(key, object), usize::MAX);
+            let found =
+                self.registers.enumerate_beside(key, key::tags_apart(key, object), usize::MAX);
             let latest = found.await?.into_iter().rev().find_map(|item| match item {
                 Item::Entry(found, _) if found.len() == register.len() => Some(found),
                 _ => None,
@@ -136,7 +145,11 @@ impl Coordinator {
             register = latest.unwrap_or(register);
         }
         // If the object is newer than a partition's doubt, so are its tags.
-        match self.open(register, Read { range: ByteRange::Nothing, possibly_stale: true }).await {
+        match self
+            .registers
+            .open(register, Read { range: ByteRange::Nothing, possibly_stale: true })
+            .await
+        {
             Err(Error::NoSuchKey) => Ok(None),
             opened => Ok(Some(opened?.metadata)),
         }
@@ -153,9 +166,9 @@ impl Coordinator {
         // Nearly all are in use, which the disk can tell without a call.
         let here = local.stat(key.clone()).await.ok().flatten();
         if !is_theirs(here.as_ref().and_then(ObjectInfo::of))
-            && self.stat(&key, false).await.is_ok_and(|object| !is_theirs(object))
+            && self.registers.stat(&key, false).await.is_ok_and(|object| !is_theirs(object))
         {
-            self.erase(register).await.ok();
+            self.registers.erase(register).await.ok();
         }
     }
 }

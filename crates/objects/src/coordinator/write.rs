@@ -20,15 +20,19 @@ impl Coordinator {
     ) -> Result<ObjectInfo, Error> {
         // A reservation that is not used makes the key's conditional writes need every member.
         Sender::confirm()?;
-        let mut chosen = self.choose_version(key, Author::Plain).await?;
+        let mut chosen = self.registers.choose_version(key, Author::Plain).await?;
         let is_delete = matches!(content, Content::Tombstone);
         if is_delete && chosen.versioning.has_versions() {
             let (attributes, metadata) = marker();
             content = Content::Object { attributes, metadata, body: Source::Nothing };
         }
         if matches!(content, Content::Object { .. }) && chosen.dating.has_waited(&self.node).await {
-            chosen =
-                Box::pin(self.choose_version_as(key, Author::Plain, chosen.version.writer)).await?;
+            chosen = Box::pin(self.registers.choose_version_as(
+                key,
+                Author::Plain,
+                chosen.version.writer,
+            ))
+            .await?;
         }
         // From here on only its birth may change. Somebody may already have read it and seen it
         // overwritten, and under a second version the value would come back.
@@ -43,7 +47,8 @@ impl Coordinator {
         }
         let register = key::register(key, id);
         let resend = Resend::of_plain_write(key);
-        let version = self.commit(&register, version, &content, size_bytes, resend).await?;
+        let version =
+            self.registers.commit(&register, version, &content, size_bytes, resend).await?;
         Ok(ObjectInfo { version, size_bytes, attributes: dated, version_id: id })
     }
 }

@@ -128,7 +128,7 @@ impl Keys {
     /// Done when folders can be given keys.
     pub async fn prepare_folders(&self) -> S3Result<()> {
         self.prepare().await?;
-        if self.coordinator.node().peek_map().bucket_named(HOME).is_some() {
+        if self.coordinator.registers.node().peek_map().bucket_named(HOME).is_some() {
             return Ok(());
         }
         match self.coordinator.create_bucket(HOME, 1, Default::default()).await {
@@ -196,7 +196,7 @@ impl Keys {
     /// The same, but never one that has been erased.
     pub(super) async fn fetch_folder_key(&self, id: FolderKeyId) -> S3Result<Key> {
         let (began, name) = (Instant::now(), id.name());
-        let mut stored = self.find(&self.coordinator.node().map(), &name).await?;
+        let mut stored = self.find(&self.coordinator.registers.node().map(), &name).await?;
         if stored.is_none() {
             stored = self.find(&*self.whole_map().await?, &name).await?;
         }
@@ -223,7 +223,11 @@ impl Keys {
         name: &str,
         possibly_stale: bool,
     ) -> S3Result<Option<(ObjectInfo, Bytes)>> {
-        match self.coordinator.get(home, name, Read { range: ByteRange::ALL, possibly_stale }).await
+        match self
+            .coordinator
+            .registers
+            .get(home, name, Read { range: ByteRange::ALL, possibly_stale })
+            .await
         {
             Err(Error::NoSuchKey) => Ok(None),
             opened => {
@@ -274,7 +278,7 @@ impl Keys {
         limit: usize,
     ) -> S3Result<Listing<ObjectInfo>> {
         let query = ListQuery { prefix, after, limit, ..ListQuery::default() };
-        self.coordinator.list(home, &query).await.or_s3_error()
+        self.coordinator.registers.list(home, &query).await.or_s3_error()
     }
 
     /// The next keys of every home, and where those after them begin.
@@ -304,7 +308,7 @@ impl Keys {
     ) -> S3Result<Rewrapped> {
         let map = match after {
             None => self.coordinator.keys_in_force().await.or_s3_error()?,
-            Some(_) => self.coordinator.node().map(),
+            Some(_) => self.coordinator.registers.node().map(),
         };
         let ((keys, next), ring) = (self.page(&map, after).await?, self.masters.ring());
         let (known, unknown): (Vec<_>, Vec<_>) =

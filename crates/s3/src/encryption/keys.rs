@@ -46,7 +46,7 @@ impl Keys {
 
     /// How to store a new object called `name`.
     pub async fn sealing(&self, bucket: &Bucket, name: &str, asked: Asked) -> S3Result<Sealing> {
-        let node = self.coordinator.node();
+        let node = self.coordinator.registers.node();
         if matches!(asked, Asked::Nothing) && bucket.settings.encryption.is_empty() {
             return Ok(Sealing::of_new(node, bucket, None));
         }
@@ -75,7 +75,9 @@ impl Keys {
             return Ok(None);
         }
         let key = self.open(envelope.as_ref(), asked).await;
-        Ok(key.ok().map(|key| Sealing::of_new(self.coordinator.node(), bucket, envelope.zip(key))))
+        Ok(key.ok().map(|key| {
+            Sealing::of_new(self.coordinator.registers.node(), bucket, envelope.zip(key))
+        }))
     }
 
     async fn seal(&self, bucket: &Bucket, name: &str, asked: Asked, key: Key) -> S3Result<Sealing> {
@@ -91,7 +93,7 @@ impl Keys {
             },
         };
         let envelope = Envelope { scope, key: wrapper.wrap(&key) };
-        Ok(Sealing::of_new(self.coordinator.node(), bucket, Some((envelope, key))))
+        Ok(Sealing::of_new(self.coordinator.registers.node(), bucket, Some((envelope, key))))
     }
 
     /// How to store a part of an upload that was begun with `envelope`.
@@ -179,7 +181,7 @@ impl Keys {
 
     /// The cluster key for new objects, which is made if there is none.
     pub(super) async fn newest(&self) -> S3Result<ClusterKey> {
-        let in_map = || self.coordinator.node().peek_map().newest_cluster_key().cloned();
+        let in_map = || self.coordinator.registers.node().peek_map().newest_cluster_key().cloned();
         let confirmed = || in_map().filter(|it| self.confirmed.read().as_ref() == Some(it));
         if let Some(key) = confirmed() {
             return Ok(key);

@@ -329,7 +329,7 @@ impl Permit {
         coordinator: &Coordinator,
         usage: impl FnOnce(&Map, &Usage) -> Usage,
     ) -> S3Result<()> {
-        let map = coordinator.node().peek_map();
+        let map = coordinator.registers.node().peek_map();
         let signer = self.signer.as_ref().map(|it| it.current(&map)).transpose()?;
         let Some(access) = &self.bucket else { return Ok(()) };
         access.renewed_in(&map).check(signer.as_ref(), access.right, &usage(&map, &access.usage))

@@ -60,7 +60,7 @@ impl Operations {
         let grants = [(key.id.clone(), Right::Owner)].into();
         let access = BucketAccess { public_read, grants, has_lock };
         // Some clients try to create their bucket before each upload, which changes nothing.
-        let exists = self.coordinator.node().peek_map().bucket_named(&bucket).is_some();
+        let exists = self.coordinator.registers.node().peek_map().bucket_named(&bucket).is_some();
         if !exists {
             self.admit_change(permit(&request.extensions), 0, BUCKET_BYTES).await?;
         }
@@ -74,7 +74,7 @@ impl Operations {
             }
             Err(refusal) => return Err(refusal),
         };
-        let map = self.coordinator.node().map();
+        let map = self.coordinator.registers.node().map();
         match map.bucket_named(&bucket).filter(|_| created == Err(Error::BucketExists)) {
             Some(found) if !found.allows(Some(key), Right::Write) => {
                 return Err(s3_error!(
@@ -116,7 +116,8 @@ impl Operations {
         let bucket_region = Some(self.region(&request.extensions).into());
         let mut response =
             S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() });
-        if let Some(bucket) = self.coordinator.node().peek_map().bucket_named(&request.input.bucket)
+        if let Some(bucket) =
+            self.coordinator.registers.node().peek_map().bucket_named(&request.input.bucket)
         {
             response
                 .headers
@@ -156,7 +157,8 @@ impl Operations {
         let region = self.region(&request.extensions);
         let mut found = self.coordinator.buckets().await.or_s3_error()?;
         found.retain(|it| !is_hidden_bucket(&it.name));
-        let (map, signer) = (self.coordinator.node().map(), permit(&request.extensions).key());
+        let (map, signer) =
+            (self.coordinator.registers.node().map(), permit(&request.extensions).key());
         let key = key_in(&map, &signer.id)?;
         found.retain(|bucket| {
             (key.right_on(bucket).is_some()

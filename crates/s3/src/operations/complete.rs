@@ -154,7 +154,7 @@ impl Operations {
         }
         let query =
             ListQuery { prefix: upload.key.into(), limit: SEARCHED_VERSIONS, ..Default::default() };
-        let newest = self.coordinator.list_versions(&upload.bucket, &query, None).await;
+        let newest = self.coordinator.registers.list_versions(&upload.bucket, &query, None).await;
         let etag = manifest.etag();
         for (name, ListedVersion { info, .. }) in newest.or_s3_error()?.entries {
             if name == upload.key
@@ -175,13 +175,17 @@ impl Operations {
         version_id: Option<VersionId>,
     ) -> S3Result<Option<Stored>> {
         let address = Address { name: upload.key, version_id };
-        let object =
-            match self.coordinator.get(&upload.bucket, address, ByteRange::Nothing.into()).await {
-                Err(Error::NoSuchKey | Error::NoSuchVersion | Error::DeleteMarker { .. }) => {
-                    return Ok(None);
-                }
-                outcome => outcome.or_s3_error()?,
-            };
+        let object = match self
+            .coordinator
+            .registers
+            .get(&upload.bucket, address, ByteRange::Nothing.into())
+            .await
+        {
+            Err(Error::NoSuchKey | Error::NoSuchVersion | Error::DeleteMarker { .. }) => {
+                return Ok(None);
+            }
+            outcome => outcome.or_s3_error()?,
+        };
         let (record, annex) = ObjectRecord::decode_with_annex(&object.metadata)?;
         let Some(fingerprint) = record.upload else { return Ok(None) };
         let has_checksums = annex.layout.has_checksums();

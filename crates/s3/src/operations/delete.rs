@@ -67,7 +67,7 @@ impl Operations {
             .map(|places| self.delete_in_turn(permit, listed, places, bypass))
             .buffer_unordered(self.deletes_in_flight())
             .concat();
-        let mut outcomes = self.coordinator.node().in_batches(deletes).await;
+        let mut outcomes = self.coordinator.registers.node().in_batches(deletes).await;
         outcomes.sort_by_key(|(place, _)| *place);
         if let Some(Batch(told)) = request.extensions.get() {
             told.get_or_init(|| {
@@ -103,7 +103,7 @@ impl Operations {
     }
 
     pub(super) fn deletes_in_flight(&self) -> usize {
-        let nodes = self.coordinator.node().peek_map().node_count();
+        let nodes = self.coordinator.registers.node().peek_map().node_count();
         (nodes * DELETES_PER_NODE).clamp(DELETES_IN_FLIGHT, MAX_KEYS_A_BATCH)
     }
 
@@ -207,7 +207,7 @@ impl Operations {
             match (version_id, condition.as_ref().map(|it| it as &Condition<'_>)) {
                 (None, None) => coordinator.delete(bucket, name).await.map(Some),
                 (None, Some(it)) => {
-                    Box::pin(coordinator.delete_if(bucket, name, it)).await.map(Some)
+                    Box::pin(coordinator.registers.delete_if(bucket, name, it)).await.map(Some)
                 }
                 (Some(id), it) => {
                     Box::pin(coordinator.delete_version_past(bypass, bucket, name, id, it)).await

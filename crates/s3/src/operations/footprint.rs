@@ -54,11 +54,12 @@ impl Operations {
         let limit = |name| page_size(parameter(name).and_then(|text| text.parse().ok()));
         let listing_bytes = |limit| {
             let prefix = parameter("prefix").unwrap_or_default();
-            let scan_bytes = self.coordinator.listing_bytes(permit.bucket(), &prefix, limit);
+            let scan_bytes =
+                self.coordinator.registers.listing_bytes(permit.bucket(), &prefix, limit);
             // The pages are gone before the answer is made.
             scan_bytes.max(limit as u64 * LISTED_BYTES)
         };
-        let parts_bytes = |limit| self.coordinator.parts_listing_bytes(path.len(), limit);
+        let parts_bytes = |limit| self.coordinator.registers.parts_listing_bytes(path.len(), limit);
         let work_bytes = match operation.name {
             "ListObjects" | "ListObjectsV2" | "ListObjectVersions" => {
                 listing_bytes(limit("max-keys")?)

@@ -57,7 +57,7 @@ impl Operations {
         object: &ObjectInfo,
         tags: impl FnOnce() -> Option<Tags>,
     ) -> Option<String> {
-        let level = self.coordinator.node().peek_map().active_level();
+        let level = self.coordinator.registers.node().peek_map().active_level();
         key::check_mode(name.as_bytes(), bucket.settings.versioning, level).ok()?;
         let tags = std::cell::LazyCell::new(|| tags().unwrap_or_default().into_map());
         let rules = bucket.settings.lifecycle.rules_for(name.as_bytes()).filter(|it| {
@@ -86,7 +86,7 @@ impl Operations {
     }
 
     fn day(&self) -> Day {
-        self.coordinator.node().lifecycle_day()
+        self.coordinator.registers.node().lifecycle_day()
     }
 }
 

@@ -123,7 +123,7 @@ impl Page {
 impl Operations {
     async fn list(&self, bucket: &Bucket, query: &ListQuery) -> S3Result<Listing<ObjectInfo>> {
         self.confirm_if_past_the_prefix(bucket, query).await?;
-        self.coordinator.list(bucket, query).await.or_s3_error()
+        self.coordinator.registers.list(bucket, query).await.or_s3_error()
     }
 
     /// A listing that starts after every key with its prefix asks no replica.
@@ -147,7 +147,7 @@ impl Operations {
             request.input;
         let page = Page::new(prefix, delimiter, marker, max_keys, encoding_type, &request.headers)?;
         let listing = self.list(permit(&request.extensions).bucket(), &page.query).await?;
-        let level = self.coordinator.node().peek_map().active_level();
+        let level = self.coordinator.registers.node().peek_map().active_level();
         Ok(S3Response::new(ListObjectsOutput {
             name: Some(bucket),
             marker: page.write(page.query.after.as_deref().unwrap_or_default()),
@@ -223,8 +223,12 @@ impl Operations {
             .map_err(|_| s3_error!(InvalidArgument, "the upload-id-marker is not one of ours"))?;
         let bucket = permit(&request.extensions).bucket();
         self.confirm_if_past_the_prefix(bucket, &page.query).await?;
-        let listing =
-            self.coordinator.list_uploads(bucket, &page.query, after_id).await.or_s3_error()?;
+        let listing = self
+            .coordinator
+            .registers
+            .list_uploads(bucket, &page.query, after_id)
+            .await
+            .or_s3_error()?;
         let uploads = listing.entries.iter().map(|(key, id)| MultipartUpload {
             key: page.write(key),
             upload_id: Some(id.to_string()),

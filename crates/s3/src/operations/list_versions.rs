@@ -29,9 +29,9 @@ impl Operations {
         }
         self.confirm_if_past_the_prefix(bucket, &page.query).await?;
         let listing = match parameter(parts, "x-exact-key").as_deref() {
-            None => self.coordinator.list_versions(bucket, &page.query, after_id).await,
+            None => self.coordinator.registers.list_versions(bucket, &page.query, after_id).await,
             Some("true") => {
-                self.coordinator.list_versions_of_one(bucket, &page.query, after_id).await
+                self.coordinator.registers.list_versions_of_one(bucket, &page.query, after_id).await
             }
             Some(_) => return Err(s3_error!(InvalidArgument, "x-exact-key can only be true")),
         };
@@ -67,7 +67,12 @@ impl Operations {
     /// Release 0.2.0 could store it. A client that goes on from such an entry, and not from the page's
     /// own markers, sends no `key-marker`.
     async fn require_the_empty_key(&self, bucket: &Bucket) -> S3Result<()> {
-        match self.coordinator.get_ignoring_tags(bucket, "", ByteRange::Nothing.into()).await {
+        match self
+            .coordinator
+            .registers
+            .get_ignoring_tags(bucket, "", ByteRange::Nothing.into())
+            .await
+        {
             Err(Error::NoSuchKey) => {
                 Err(s3_error!(InvalidArgument, "a version-id-marker needs a key-marker"))
             }

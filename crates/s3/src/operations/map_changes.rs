@@ -106,7 +106,7 @@ impl Operations {
         setting_bytes: usize,
         added_bytes: usize,
     ) -> S3Result<()> {
-        let (node, key) = (self.coordinator.node(), &permit.key().id);
+        let (node, key) = (self.coordinator.registers.node(), &permit.key().id);
         let refuse = |error| {
             self.pacer.refusals.report(format_args!("the key {key}"));
             Err(error)
@@ -128,7 +128,7 @@ impl Operations {
 
     /// Refuses a key that has created as many buckets as it may.
     pub(super) fn admit_creation(&self, key: &str) -> S3Result<()> {
-        if may_create(&self.coordinator.node().peek_map(), key) {
+        if may_create(&self.coordinator.registers.node().peek_map(), key) {
             return Ok(());
         }
         self.pacer.refusals.report(format_args!("the key {key}"));

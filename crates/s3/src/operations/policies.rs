@@ -183,7 +183,7 @@ impl Operations {
     }
 
     fn has_terms(&self) -> bool {
-        self.coordinator.node().peek_map().active_level() >= Level::FOURTH
+        self.coordinator.registers.node().peek_map().active_level() >= Level::FOURTH
     }
 
     async fn set_terms<T: Default>(
@@ -194,8 +194,13 @@ impl Operations {
     ) -> Answer<T> {
         let topic = topic(permit.bucket().id);
         if self.has_terms() || !text.is_empty() {
-            let old_bytes =
-                self.coordinator.node().peek_map().terms(&topic).map_or(0, |it| it.text.len());
+            let old_bytes = self
+                .coordinator
+                .registers
+                .node()
+                .peek_map()
+                .terms(&topic)
+                .map_or(0, |it| it.text.len());
             self.admit_change(permit, text.len(), text.len().saturating_sub(old_bytes)).await?;
             self.coordinator.set_terms(topic, text).await.map_err(no_room)?;
         }

@@ -182,6 +182,7 @@ impl Operations {
             let read = Read { range, possibly_stale };
             self.read_version(place, move |address| {
                 self.coordinator
+                    .registers
                     .get_ignoring_tags(place.bucket, address, read)
                     .map_ok(|it| (it, ()))
             })

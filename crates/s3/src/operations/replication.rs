@@ -38,7 +38,7 @@ impl Operations {
     ) -> Answer<PutBucketReplicationOutput> {
         let permit = permit(&request.extensions);
         let bucket = self.coordinator.bucket_in_force(permit.bucket().id).await.or_s3_error()?;
-        let level = self.coordinator.node().map().require_level(Level::FOURTH);
+        let level = self.coordinator.registers.node().map().require_level(Level::FOURTH);
         level.map_err(|why| s3_error!(NotImplemented, "{why}"))?;
         if bucket.settings.versioning != Versioning::Enabled {
             return Err(s3_error!(

@@ -116,7 +116,7 @@ impl Operations {
         }
         let (coordinator, id) = (self.coordinator.clone(), bucket.id);
         let is_unversioned = move || {
-            let map = coordinator.node().peek_map();
+            let map = coordinator.registers.node().peek_map();
             map.bucket(id).is_none_or(|it| !it.settings.versioning.has_versions())
         };
         let outcome = Sender::only_while(is_unversioned.clone()).scope(Box::pin(change)).await;
@@ -127,7 +127,12 @@ impl Operations {
     pub(super) fn in_the_mode_of(&self, bucket: &Bucket) -> Sender {
         let (coordinator, id, changes) = (self.coordinator.clone(), bucket.id, bucket.mode_changes);
         Sender::only_while(move || {
-            coordinator.node().peek_map().bucket(id).is_none_or(|it| it.mode_changes == changes)
+            coordinator
+                .registers
+                .node()
+                .peek_map()
+                .bucket(id)
+                .is_none_or(|it| it.mode_changes == changes)
         })
     }
 
@@ -138,7 +143,7 @@ impl Operations {
         let (id, is_owner) =
             (bucket.id, permit.owns(&self.coordinator, null_version(name), "DeleteObject"));
         let mode = move || {
-            let map = coordinator.node().peek_map();
+            let map = coordinator.registers.node().peek_map();
             map.bucket(id).map(|it| (it.settings.versioning, it.mode_changes)).unwrap_or_default()
         };
         let (versioning, changes) = mode();
@@ -155,7 +160,7 @@ impl Operations {
         let bucket = permit.bucket();
         let head = |version_id| {
             let address = Address { name, version_id };
-            self.coordinator.get_ignoring_tags(bucket, address, ByteRange::Nothing.into())
+            self.coordinator.registers.get_ignoring_tags(bucket, address, ByteRange::Nothing.into())
         };
         let current = match head(None).await {
             Err(Error::NoSuchKey) => VersionId::Null,
@@ -177,7 +182,7 @@ impl Operations {
 
     /// By this node's map, which may be newer than the one that a request was admitted by.
     pub(super) fn versioning_now(&self, bucket: &Bucket) -> Versioning {
-        let map = self.coordinator.node().peek_map();
+        let map = self.coordinator.registers.node().peek_map();
         map.bucket(bucket.id).map_or(bucket.settings.versioning, |now| now.settings.versioning)
     }
 }

@@ -87,7 +87,7 @@ impl Readiness {
             (Some(_), None) if self.passes_spot_check(turn).await => Ok(()),
             // Each reading of the clocks dials other nodes, and a cluster that is starting has no time for that.
             (None, None) | (_, Some(Unready::NoQuorum))
-                if !self.coordinator.reaches_most_keys(self.grace / 2).await =>
+                if !self.coordinator.registers.reaches_most_keys(self.grace / 2).await =>
             {
                 Err(Unready::NoQuorum)
             }
@@ -97,7 +97,8 @@ impl Readiness {
 
     async fn passes_spot_check(&self, turn: usize) -> bool {
         let runtime = &self.node.env.runtime;
-        let peer_ms = runtime.within(self.grace / 16, self.coordinator.spot_check(turn)).await;
+        let peer_ms =
+            runtime.within(self.grace / 16, self.coordinator.registers.spot_check(turn)).await;
         let is_near = |it: u64| {
             Duration::from_millis(it.abs_diff(runtime.wall_ms())) <= self.max_clock_error / 2
         };
@@ -112,7 +113,7 @@ impl Readiness {
             let error_ms = own_ms.abs_diff(own_ms.clamp(time.earliest_ms, time.latest_ms));
             Some(Duration::from_millis(error_ms))
         };
-        match futures::join!(self.coordinator.reaches_most_keys(limit), clock_error) {
+        match futures::join!(self.coordinator.registers.reaches_most_keys(limit), clock_error) {
             (_, Some(error)) if error > self.max_clock_error => Err(Unready::WrongClock(error)),
             (false, _) => Err(Unready::NoQuorum),
             // Last, as most nodes are asked, which would slow a cluster that is starting.

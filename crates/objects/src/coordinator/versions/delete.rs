@@ -99,7 +99,7 @@ impl Coordinator {
         let may_share = self.node.peek_map().active_level() >= Level::FOURTH
             && route.versioning.has_versions()
             && route.doubt.is_none()
-            && !self.has_a_nearly_full_member(&route);
+            && !self.registers.has_a_nearly_full_member(&route);
         let follows = |&a: &_, &b: &_| may_share && a < b && ![a, b].contains(&VersionId::Null);
         let most = ids.len().min(self.node.config.versions_a_claim());
         ids[..most].chunk_by(follows).next().unwrap_or_default()
@@ -107,18 +107,19 @@ impl Coordinator {
 
     /// In a bucket that has never had versions, the null version is the object, and needs no claim.
     async fn delete_if_unversioned(self: &Arc<Self>, null: &Key) -> Result<Option<Version>, Error> {
-        if self.has_versions(null) {
+        if self.registers.has_versions(null) {
             return Ok(None);
         }
-        let _turn = self.turn_to_delete(null).await?;
-        self.require_room_to_delete(null).await?;
+        let _turn = self.registers.turn_to_delete(null).await?;
+        self.registers.require_room_to_delete(null).await?;
         let Placement { version, versioning, .. } =
-            self.choose_version(null, Author::Plain).await?;
+            self.registers.choose_version(null, Author::Plain).await?;
         if versioning.has_versions() {
             return Ok(None);
         }
         Sender::confirm()?;
-        self.commit(null, version, &Content::Tombstone, 0, Resend::of_plain_write(null))
+        self.registers
+            .commit(null, version, &Content::Tombstone, 0, Resend::of_plain_write(null))
             .await
             .map(Some)
     }
@@ -131,24 +132,27 @@ impl Coordinator {
         condition: Option<&Condition<'_>>,
         mut bypass: Bypass,
     ) -> Result<Vec<Removed>, Error> {
-        if !self.obeys(Rule::LocksAreReadUnderTheClaim) {
+        if !self.registers.obeys(Rule::LocksAreReadUnderTheClaim) {
             for &id in ids {
-                let found = self.stat(&key::register(null, id), true).await?;
+                let found = self.registers.stat(&key::register(null, id), true).await?;
                 self.require_unlocked(found, bypass).await?;
             }
             bypass = Bypass { governance: true, legal_hold: true };
         }
-        let mut proposer = Proposer::prepare_to_remove(self, null, ids).await?;
+        let mut proposer = Proposer::prepare_to_remove(&self.registers, null, ids).await?;
         let judge = |&id| self.judge_removal(&proposer, id, condition, bypass);
         let judged = join_all(Vec::from_iter(ids.iter().map(judge))).await;
         let due = Vec::from_iter(judged.iter().flatten().flatten());
         let mut born = Default::default();
         if let Some((last, others)) = due.split_last() {
-            let _turn = self.turn_to_delete(null).await?;
+            let _turn = self.registers.turn_to_delete(null).await?;
             let ends_one = due.iter().any(|it| it.found.is_some());
             let purpose = if ends_one { EntryFor::Ending } else { EntryFor::Absence };
             let freed_bytes = due.iter().filter_map(|it| it.found).map(|it| it.size_bytes).sum();
-            Box::pin(self.require_room_for_claim(null, purpose, async { Ok(freed_bytes) })).await?;
+            Box::pin(
+                self.registers.require_room_for_claim(null, purpose, async { Ok(freed_bytes) }),
+            )
+            .await?;
             let expiry = (!others.is_empty()).then(|| Expiry {
                 rules: LifecycleRevision::OF_A_CLIENT,
                 removals: others.iter().map(|it| (it.write.id, it.write.version)).collect(),

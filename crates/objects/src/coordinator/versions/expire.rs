@@ -111,15 +111,15 @@ impl Coordinator {
         rules: LifecycleRevision,
         judged: &ObjectInfo,
     ) -> Result<usize, Error> {
-        let is_conditional = self.obeys(Rule::ExpiryIsConditional);
+        let is_conditional = self.registers.obeys(Rule::ExpiryIsConditional);
         let is_it =
             |now: Option<&ObjectInfo>| now.is_some_and(|it| it == judged || !is_conditional);
-        let (mut proposer, placement) = self.prepare_if(null, &is_it).await?;
+        let (mut proposer, placement) = self.registers.prepare_if(null, &is_it).await?;
         if proposer.read(judged.version_id).await?.holding.is_some_and(|it| !is_sure_to_stay(&it)) {
             return Ok(0);
         }
-        let _turn = self.turn_to_delete(null).await?;
-        let claim = self.claim_to_delete(&proposer, placement).await?;
+        let _turn = self.registers.turn_to_delete(null).await?;
+        let claim = self.registers.claim_to_delete(&proposer, placement).await?;
         self.propose_expiry(&mut proposer, claim, Expiry { rules, removals: Vec::new() }, true)
             .await
     }
@@ -141,9 +141,9 @@ impl Coordinator {
         }
         let marker = old.with_marker.then_some(&old.beneath);
         let ids = Vec::from_iter(old.versions.iter().chain(marker).map(|it| it.version_id));
-        let mut proposer = Proposer::prepare_to_remove(self, null, &ids).await?;
+        let mut proposer = Proposer::prepare_to_remove(&self.registers, null, &ids).await?;
         let above = proposer.read(old.beneath.version_id).await?;
-        let is_covered = !self.obeys(Rule::OnlyNoncurrentExpire)
+        let is_covered = !self.registers.obeys(Rule::OnlyNoncurrentExpire)
             || (above.is_intact(&old.beneath)
                 && self.is_long_covered(&above, old, noted_ms, now).await?);
         if !is_covered || !self.has_enough_newer(null, old).await? {
@@ -159,8 +159,10 @@ impl Coordinator {
         let goes = |it: &&ObjectInfo| writes.iter().any(|write| write.id == it.version_id);
         let freed_bytes = old.versions.iter().filter(goes).map(|it| it.size_bytes).sum();
         let write @ Some(_) = writes.pop() else { return Ok(0) };
-        let _turn = self.turn_to_delete(null).await?;
-        self.require_room_for_claim(null, EntryFor::Ending, async { Ok(freed_bytes) }).await?;
+        let _turn = self.registers.turn_to_delete(null).await?;
+        self.registers
+            .require_room_for_claim(null, EntryFor::Ending, async { Ok(freed_bytes) })
+            .await?;
         let claim = Claim { write, ..Claim::NOTHING };
         let removals = writes.into_iter().map(|it| (it.id, it.version)).collect();
         self.propose_expiry(&mut proposer, claim, Expiry { rules, removals }, false).await
@@ -174,9 +176,13 @@ impl Coordinator {
         expiry: Expiry,
         is_current: bool,
     ) -> Result<usize, Error> {
-        if self.node.route(proposer.key)?.doubt.is_some() && self.obeys(Rule::NoExpiryInDoubt) {
+        if self.node.route(proposer.key)?.doubt.is_some()
+            && self.registers.obeys(Rule::NoExpiryInDoubt)
+        {
             return Err(Error::PossiblyStale);
-        } else if !proposer.is_under(expiry.rules) && self.obeys(Rule::ExpiryChecksItsRules) {
+        } else if !proposer.is_under(expiry.rules)
+            && self.registers.obeys(Rule::ExpiryChecksItsRules)
+        {
             return Ok(0);
         }
         let count = 1 + expiry.removals.len();
@@ -198,7 +204,7 @@ impl Coordinator {
         judged: &ObjectInfo,
     ) -> Result<Option<Write>, Error> {
         let finding = proposer.read(judged.version_id).await?;
-        if !finding.is_intact(judged) && self.obeys(Rule::ExpiryIsConditional) {
+        if !finding.is_intact(judged) && self.registers.obeys(Rule::ExpiryIsConditional) {
             return Ok(None);
         }
         match self.removal(&finding, proposer.ballot, Bypass::default()).await {
@@ -222,7 +228,8 @@ impl Coordinator {
             return Ok(noted_ms.is_some_and(is_long_ago));
         }
         let can_ask = self.node.peek_map().active_level() >= Level::THIRD;
-        if old.versions.is_empty() || !can_ask || !self.obeys(Rule::NoncurrentSinceShown) {
+        if old.versions.is_empty() || !can_ask || !self.registers.obeys(Rule::NoncurrentSinceShown)
+        {
             return Ok(true);
         }
         Ok(self.held_since_ms(above, &old.beneath, is_long_ago).await?.is_some())
@@ -238,8 +245,8 @@ impl Coordinator {
     ) -> Result<Option<u64>, Error> {
         let [above, below] = [staying, going].map(|it| key::register(null, it.version_id));
         // In this order, so that there is no moment between the two at which neither exists.
-        let above = self.read_quorum(&above, Goal::Stat).await?;
-        let below = self.read_quorum(&below, Goal::Stat).await?;
+        let above = self.registers.read_quorum(&above, Goal::Stat).await?;
+        let below = self.registers.read_quorum(&below, Goal::Stat).await?;
         if !above.is_intact(staying) || !below.is_intact(going) || below.route.doubt.is_some() {
             return Ok(None);
         }
@@ -280,7 +287,7 @@ impl Coordinator {
         null: &Key,
         OldVersions { beneath, newer_versions, .. }: &OldVersions,
     ) -> Result<bool, Error> {
-        if *newer_versions == 0 || !self.obeys(Rule::ExpiryCountsNewerVersions) {
+        if *newer_versions == 0 || !self.registers.obeys(Rule::ExpiryCountsNewerVersions) {
             return Ok(true);
         }
         let (mut count, mut has_current) = (0, false);
@@ -293,7 +300,7 @@ impl Coordinator {
             Ok(if is_last { Next::Stop } else { Next::Older })
         };
         let walk = Walk { limit: *newer_versions as usize + 1, ..Walk::default() };
-        self.walk(one_name(null), walk, visit).await?;
+        self.registers.walk(one_name(null), walk, visit).await?;
         Ok(count == *newer_versions)
     }
 
@@ -311,9 +318,10 @@ impl Coordinator {
                 stat.object.is_none() || id == marker || removals.iter().any(|it| it.id == id);
             Ok(if is_alone { Next::Older } else { Next::Stop })
         };
-        self.walk(one_name(null), Walk { limit: removals.len() + 2, ..Walk::default() }, visit)
+        self.registers
+            .walk(one_name(null), Walk { limit: removals.len() + 2, ..Walk::default() }, visit)
             .await?;
-        Ok(is_alone || !self.obeys(Rule::OnlyLoneMarkersExpire))
+        Ok(is_alone || !self.registers.obeys(Rule::OnlyLoneMarkersExpire))
     }
 }
 

@@ -66,9 +66,10 @@ impl Coordinator {
     ) -> Result<ObjectInfo, Error> {
         self.require_bucket_lock(bucket).await?;
         let (subject, null) = (Subject::of(bucket, address)?, key::object(bucket, address.name)?);
-        let proposer = Proposer::prepare_to_check(self, &null).await.map_err(unconditional)?;
+        let proposer =
+            Proposer::prepare_to_check(&self.registers, &null).await.map_err(unconditional)?;
         let Object { info, metadata, .. } =
-            shown(address, self.open_subject(&subject, ByteRange::Nothing.into()).await)?;
+            shown(address, self.registers.open_subject(&subject, ByteRange::Nothing.into()).await)?;
         let mut lock = info.lock();
         match change {
             LockChange::LegalHold(is_on) => lock.legal_hold = Some(is_on),
@@ -78,11 +79,11 @@ impl Coordinator {
                 lock.retention = new;
             }
         }
-        if lock == info.lock() && !self.obeys(Rule::UnchangedLocksAreWritten) {
+        if lock == info.lock() && !self.registers.obeys(Rule::UnchangedLocksAreWritten) {
             return Ok(info);
         }
         let register = key::register(&null, info.version_id);
-        let body = self.link_if_room(&register, &info, metadata.len()).await?;
+        let body = self.registers.link_if_room(&register, &info, metadata.len()).await?;
         // With the same `tags_id`, it inherits tags that an earlier release kept apart.
         let attributes = ObjectExtension::change(info.attributes, |it| it.lock = lock);
         let locked = ObjectInfo { version: next_step(info.version), attributes, ..info };

@@ -67,7 +67,7 @@ impl Permit {
         address: Address,
         operation: &'static str,
     ) -> bool {
-        self.owns_in(&coordinator.node().peek_map(), address, operation)
+        self.owns_in(&coordinator.registers.node().peek_map(), address, operation)
     }
 
     /// Demands the same, for this `purpose`.

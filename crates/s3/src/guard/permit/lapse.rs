@@ -30,7 +30,7 @@ pub struct InUse {
 
 impl InUse {
     pub fn new(permit: Permit, coordinator: &Coordinator, operation: &Operation) -> Arc<Self> {
-        let node = coordinator.node().clone();
+        let node = coordinator.registers.node().clone();
         let renew = || permit.renewed_in(&node.peek_map()).ok().map(Box::new);
         let renewed = (matches!(operation.input, Input::Xml | Input::Json)
             && permit.bucket.is_some())

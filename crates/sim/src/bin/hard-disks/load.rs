@@ -337,11 +337,11 @@ impl Load {
     async fn get(&self, rank: usize) -> bool {
         let (bucket, key, began) = (self.world.bucket.clone(), self.key_at(rank), executor::now());
         let got = self.ask(Call::Get, async move |node| {
-            let mut object = match node.get(&bucket, &key.to_string(), ByteRange::ALL.into()).await
-            {
-                Err(Error::NoSuchKey) => return Ok(None),
-                object => object?,
-            };
+            let mut object =
+                match node.registers.get(&bucket, &key.to_string(), ByteRange::ALL.into()).await {
+                    Err(Error::NoSuchKey) => return Ok(None),
+                    object => object?,
+                };
             let first = object.body.next().await?.expect("no body is empty");
             let (first_byte, mut bytes) = (executor::now() - began, first.len() as u64);
             assert!(first.starts_with(&object.info.attributes.etag));

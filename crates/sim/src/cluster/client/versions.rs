@@ -167,7 +167,8 @@ impl Client {
     pub fn copy_current(&self, name: &str) -> impl Future<Output = Result<(), Error>> + use<> {
         let name = name.to_owned();
         self.ask(async move |client, node| {
-            let source = node.get(&client.bucket, &name, ByteRange::Nothing.into()).await?.info;
+            let source =
+                node.registers.get(&client.bucket, &name, ByteRange::Nothing.into()).await?.info;
             let (value, put) = if client.links(&node) {
                 (client.world.history.new_value_like(Value::of(&source)), None)
             } else {
@@ -239,7 +240,7 @@ impl Client {
     ) -> Result<(Vec<(String, ObjectInfo)>, Option<String>), Error> {
         let page = self.ask(async move |client, node| {
             let (history, start) = (&client.world.history, client.world.history.tick());
-            let page = node.list_versions(&client.bucket, &query, after_id).await?;
+            let page = node.registers.list_versions(&client.bucket, &query, after_id).await?;
             let (mut last, mut entries) = (query.after.clone(), Vec::new());
             for (name, ListedVersion { info, is_latest }) in page.entries {
                 let is_resumed = query.after.as_ref() == Some(&name);

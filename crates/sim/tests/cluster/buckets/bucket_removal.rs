@@ -36,10 +36,12 @@ impl Request {
             Self::Create => Ok(()),
             Self::Put => node.put(&bucket, KEY, 0).commit([7; 16], Bytes::new()).await.map(drop),
             Self::Delete => node.delete(&bucket, KEY).await.map(drop),
-            Self::Get => node.get(&bucket, KEY, ByteRange::ALL.into()).await.map(drop),
+            Self::Get => node.registers.get(&bucket, KEY, ByteRange::ALL.into()).await.map(drop),
             Self::List => {
-                let page =
-                    node.list(&bucket, &ListQuery { limit: 9, ..Default::default() }).await?;
+                let page = node
+                    .registers
+                    .list(&bucket, &ListQuery { limit: 9, ..Default::default() })
+                    .await?;
                 page.entries.first().map(drop).ok_or(Error::NoSuchKey)
             }
             Self::Remove => node.delete_bucket(bucket.id).await,

@@ -28,7 +28,11 @@ async fn get_info(stage: &Stage, name: &str) -> Result<cairn_cluster::ObjectInfo
     let (bucket, name) =
         (stage.map().buckets().next().cloned().expect("it has one"), name.to_owned());
     let get = async move |host: Arc<Host>| {
-        host.coordinator().get(&bucket, &name, ByteRange::Nothing.into()).await.map(|it| it.info)
+        host.coordinator()
+            .registers
+            .get(&bucket, &name, ByteRange::Nothing.into())
+            .await
+            .map(|it| it.info)
     };
     stage.machine(READER).perform(get).await.expect("it runs")
 }

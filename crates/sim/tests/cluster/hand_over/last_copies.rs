@@ -261,11 +261,12 @@ fn a_bucket_that_is_younger_than_a_doubt_can_be_listed() {
         let listed = reader.perform(async |host| {
             let node = host.coordinator();
             node.create_bucket("later", 0, Default::default()).await?;
-            node.list(
-                &*node.bucket("later").await?,
-                &ListQuery { limit: 1, ..ListQuery::default() },
-            )
-            .await
+            node.registers
+                .list(
+                    &*node.bucket("later").await?,
+                    &ListQuery { limit: 1, ..ListQuery::default() },
+                )
+                .await
         });
         assert_eq!(listed.await.map(|it| it.map(|page| page.entries.len())), Some(Ok(0)));
         Ok(())

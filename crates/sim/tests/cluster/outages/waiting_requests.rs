@@ -282,6 +282,7 @@ fn with_a_node_away_requests_share_paced_reads_of_the_registry() {
         let get = async move |host: &Arc<Host>| {
             let bucket = host.coordinator().bucket("photos").await?;
             host.coordinator()
+                .registers
                 .get(&bucket, &number.to_string(), cairn_cluster::ByteRange::ALL.into())
                 .await
                 .map(drop)

@@ -21,7 +21,8 @@ fn put_slowly_across(restarts: &'static [NodeId]) {
                 sleep(ms(200)).await;
             }
             put.commit(value.etag(), value.metadata()).await?;
-            let mut got = host.coordinator().get(&bucket, "slow", ByteRange::ALL.into()).await?;
+            let mut got =
+                host.coordinator().registers.get(&bucket, "slow", ByteRange::ALL.into()).await?;
             let mut bytes = Vec::new();
             while let Some(piece) = got.body.next().await? {
                 bytes.extend(piece);

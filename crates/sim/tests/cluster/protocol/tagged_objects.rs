@@ -93,7 +93,8 @@ fn an_object_can_be_read_though_every_copy_of_its_new_tags_has_rotted() {
             let reader = stage.machine(READER);
             let read = reader.perform(async move |host| {
                 let node = host.coordinator();
-                let object = node.get_ignoring_tags(&bucket, KEY, ByteRange::ALL.into()).await?;
+                let object =
+                    node.registers.get_ignoring_tags(&bucket, KEY, ByteRange::ALL.into()).await?;
                 let pieces: Vec<Bytes> = object.body.into_stream().try_collect().await?;
                 Ok::<_, Error>((object.metadata, pieces.concat()))
             });

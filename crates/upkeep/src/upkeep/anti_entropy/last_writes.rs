@@ -70,7 +70,7 @@ impl Host {
         let coordinator = self.coordinator();
         Ok(entries
             .iter()
-            .map(|(key, version)| coordinator.remembers_committed(key, *version))
+            .map(|(key, version)| coordinator.registers.remembers_committed(key, *version))
             .collect())
     }
 }

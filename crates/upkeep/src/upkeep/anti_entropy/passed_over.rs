@@ -188,7 +188,9 @@ impl Host {
             }
             ControlFlow::Continue(())
         };
-        if self.coordinator().compare_name(route, asked.clone(), key, visit).await != asked {
+        if self.coordinator().registers.compare_name(route, asked.clone(), key, visit).await
+            != asked
+        {
             return Ok(None);
         }
         let mut last_claim = births.iter().map(|it| it.last_claim).max().unwrap_or(0);

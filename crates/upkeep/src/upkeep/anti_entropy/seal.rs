@@ -99,8 +99,11 @@ impl Host {
                     let is_due = partitions.contains(&id)
                         && !unfinished.contains(&id)
                         && ends_upload_before(&stat, map.partition(id)?.seal);
-                    let finish =
-                        || self.coordinator().settle_claim(key::as_kind(&claim, Kind::Object));
+                    let finish = || {
+                        self.coordinator()
+                            .registers
+                            .settle_claim(key::as_kind(&claim, Kind::Object))
+                    };
                     if is_due && !(may_wait && finish().await.is_ok()) {
                         unfinished.insert(id);
                     }

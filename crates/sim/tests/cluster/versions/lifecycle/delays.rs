@@ -84,7 +84,8 @@ async fn put_unrecorded(world: &World, bucket: Arc<Bucket>) {
 async fn is_empty(world: &World, bucket: &Arc<Bucket>) -> bool {
     let (machine, bucket) = (world.machine(A), bucket.clone());
     let query = ListQuery { limit: 1, ..ListQuery::default() };
-    let page = machine.perform(async move |host| host.coordinator().list(&bucket, &query).await);
+    let page =
+        machine.perform(async move |host| host.coordinator().registers.list(&bucket, &query).await);
     page.await.expect("it runs").is_ok_and(|it| it.entries.is_empty())
 }
 

@@ -52,7 +52,11 @@ impl HandOver<'_> {
         if route.is_bucket_removed {
             return Ok(());
         }
-        self.host.coordinator().dispute_covering_puts(&route, seats_there(&map, &route), null).await
+        self.host
+            .coordinator()
+            .registers
+            .dispute_covering_puts(&route, seats_there(&map, &route), null)
+            .await
     }
 
     pub(super) fn gathered_conditional_writes(&self, entries: &[Entry]) -> Vec<Entry> {

@@ -281,7 +281,7 @@ impl HandOver<'_> {
         // Below the floor, only what an operator may have given up gets this far.
         let can_tell =
             would_have_it && !is_below(ours.version, route.floor) && route.doubt.is_none();
-        Ok(can_tell && self.host.coordinator().is_passed_over(key, ours, None).await?)
+        Ok(can_tell && self.host.coordinator().registers.is_passed_over(key, ours, None).await?)
     }
 
     /// The same for a value that `seats` lack, where neither votes nor marks show that they would have
@@ -323,7 +323,8 @@ impl HandOver<'_> {
             let last = Births::on(self.store, key).await?.last_write;
             ours.version = ours.version.reborn_in(last.max(ours.version.born_in()));
         }
-        let is_found = self.host.coordinator().is_passed_over(key, ours, Some(&others)).await?;
+        let is_found =
+            self.host.coordinator().registers.is_passed_over(key, ours, Some(&others)).await?;
         if is_found {
             tracing::warn!(path = "passed-over", "{}", dispute_notice(&map, key));
         }

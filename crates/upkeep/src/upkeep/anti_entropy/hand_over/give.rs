@@ -232,6 +232,7 @@ impl HandOver<'_> {
         let written = self
             .host
             .coordinator()
+            .registers
             .write_as_claim(
                 self.disk,
                 key,
