@@ -35,7 +35,7 @@ A second word, that no machine was paused and no clock was behind, could end tha
 
 ## The product
 
-- **A put that is unreadable during the search** can be read later and then lost. [It is now listed](bugs/a-put-that-was-sent-again-looks-failed.md#what-is-left).
+- **A put that is unreadable during the search** can be read later and then lost. [That is now fixed](bugs/a-put-that-was-sent-again-looks-failed.md#a-put-that-was-unreadable-just-then).
 - **57955777 makes a false sign of failure cost more.** It drops the put from all members, where the older rule dropped only a lone copy. Its guard against puts from before level 4 is `level_raised_at`. That is 0 after a rebuild from a map older than the raise, and it comes before the raise is ratified. `recall_level` [now notes its own epoch](bugs/a-put-that-was-sent-again-looks-failed.md#which-puts-are-from-before-level-4).
 - No loss or wrong answer was found in linked copies (bc32010e), listings that leave out deleted names (4d5bb98b), or the claim that passes a lost one (8adf0c89). `SharedBeside`, `ScanObjects` and the displacing all wait for level 4.
 

@@ -43,12 +43,22 @@ A put with one copy could get the sign, be read afterwards, and then be dropped 
 | The usual search before each finish | Not built. A restored member would wait for itself, and a rotten put would stop the claim that is to make it void. |
 | **A search for readable puts above the write, just before its commit** | Chosen. |
 
-**Fix.** From feature level 4, whoever commits a conditional write of the null version has searched in that epoch (`Proposer::commit_write`). If that finds a higher write, it is spread, and the commit is left out. The search passes over damaged copies, and does not wait for a disk that shows nothing.
+**Fix.** From feature level 4, whoever commits a conditional write of the null version has searched in that epoch (`Proposer::commit_write`). If that finds a higher write, it is spread, and the commit is left out. The search passes over a damaged claim, and does not wait for a disk that shows nothing.
 
 **Test.** `a_put_that_was_read_does_not_look_failed_for_a_dead_claim_beside_it`. The model now demands that no write which can be read bears the sign, and finds the bug without `Rule::FailedPutsBeforeEachBirth`.
 The two scenes and the one search that show the need for the horizon had a sweep commit a claim beside a failed delete. They now run as before that level. Two more scenes show that need at level 4, with a put that is born anew beneath a failed delete. A scene in which a put spreads after such a commit runs at both levels, with no search.
 
 **Cost.** A conditional write has searched already, so only those who finish or hand over another's pay a round trip. If a voter has restarted, or knows of a higher put that it lacks, they need every member, and the request fails while one is away.
+
+## A put that was unreadable just then
+
+At first the search passed over every damaged copy. If that fault passed before the put was made void, the put could be read and then dropped, as on 17 of a scene's 24 seeds.
+
+**Fix.** A damaged put stops the search until a quorum has it, or its bytes are discarded. Making it void begins with that, and takes a claim only afterwards. So neither waits for the other.
+
+**Test.** `a_put_that_was_unreadable_beside_a_dead_claim_is_kept_if_it_is_then_read` and `a_put_that_rots_for_good_beside_a_dead_claim_does_not_stop_its_key`.
+
+**Cost.** To discard takes every member and the registry. Until then such a claim is not finished or handed over. New conditional writes of the key already waited for that.
 
 ## Which puts are from before level 4
 
@@ -64,9 +74,5 @@ The map tells an upgraded cluster by that date, and no longer by its former leve
 
 ## What is left
 
-Both were found by reading, and have tests that are expected to fail.
-
-- A put whose only copy is unreadable during that search still gets the sign. If the fault passes before the put is made void, it can be read, and then dropped as above. A former disk that hands over the conditional write while the members have no quorum [displaces it](a-failed-put-comes-before-the-claim.md) even from all three. The search could refuse to pass over such a put until its bytes are discarded. Commit 7d943e2f does that, and passes this scene and 4,700 fresh seeds that were not steered toward it. It came too late for more, and is not applied.
-  `known_issue_a_put_that_was_unreadable_beside_a_dead_claim_is_read_and_then_lost`
-- Below feature level 4 neither fix applies, and a put from then keeps its false sign until the floor has passed it. Displacing spares such a put, but its last copy can be dropped.
-  `known_issue_below_the_fourth_level_a_put_that_was_sent_again_is_lost`, `known_issue_below_the_fourth_level_a_put_that_was_read_beside_a_dead_claim_is_lost`
+Below feature level 4 neither fix applies, and a put from then keeps its false sign until the floor has passed it. Displacing spares such a put, but its last copy can be dropped.
+`known_issue_below_the_fourth_level_a_put_that_was_sent_again_is_lost`, `known_issue_below_the_fourth_level_a_put_that_was_read_beside_a_dead_claim_is_lost`

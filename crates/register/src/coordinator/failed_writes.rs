@@ -26,7 +26,7 @@ use crate::{Error, Instant, Registers, VersionId};
 pub enum Sought {
     /// The plain ones that have been answered.
     Puts,
-    /// Those of them that can be read, and sort above this version. A disk that shows nothing is not
+    /// Those of them that may yet be read, and sort above this version. A disk that shows nothing is not
     /// waited for, as it may be waiting for this search. It vets its writes before it shows them.
     PutsAbove(Version),
     /// The commit of a claim from an earlier epoch. Voters know nothing of it, so all must answer,
@@ -222,7 +222,11 @@ impl Search<'_> {
         stats
             .filter(|(_, stat)| match self.sought {
                 Sought::Puts => true,
-                Sought::PutsAbove(least) => stat.version > least && !stat.is_damaged(),
+                // A put whose fault may pass stops the search, until its bytes have been discarded.
+                Sought::PutsAbove(least) => {
+                    let may_be_read = stat.version.step == 0 && !stat.is_lost();
+                    stat.version > least && (may_be_read || !stat.is_damaged())
+                }
                 Sought::Claim { .. } => !stat.is_damaged(),
             })
             .filter(|&(_, stat)| !route.is_read_quorum(|seat| is_lost_step(stat, answers[seat])))

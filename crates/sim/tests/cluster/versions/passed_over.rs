@@ -12,7 +12,7 @@ use cairn_store::{Key, Version};
 
 use super::failed_puts::{back_up_folders, forget_every_map_since, put_conditionally};
 use super::*;
-use crate::hand_over::handing_over::{rot_for_a_while, version_at};
+use crate::hand_over::handing_over::{rot_byte, rot_for_a_while, version_at};
 use crate::oracle::excuses::undo;
 use crate::oracle::planted_faults::erase;
 
@@ -225,22 +225,31 @@ fn a_failed_put_stays_hidden_if_it_is_handed_over_before_the_only_copy_of_the_cl
     holds_once_enabled(async |stage| hand_over_from_two_forgotten_disks(stage, false).await);
 }
 
-/// A claim's coordinator dies, and a put then fails with one copy. The claim is finished in a later epoch
-/// while that copy is away or `is_unreadable`, if it can be, and only then is the put read.
-async fn read_a_put_beside_a_dead_claim(stage: Stage, is_unreadable: bool) -> Played {
-    let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+/// A claim's coordinator dies, and a put then fails with one copy, on A. Gives the version before both, and
+/// what keeps A away.
+async fn fail_a_put_beside_a_dead_claim(
+    stage: &Stage,
+) -> Result<(Version, impl Sized + use<>), Violation> {
     let commit = format!("Commit {{ key: {:?}", stage.store_key(KEY)).leak();
     let unsent = stage.hold(READER, [A, B, C], commit);
     let claim = stage.client(READER).put_if(KEY, 300, stage.unchanged().await);
     stage.until_caught(&unsent, 3).await?;
-    let (old, partial) = (version_at(&stage, A), stage.hold(WRITER, [B, C], "Commit"));
+    let (old, partial) = (version_at(stage, A), stage.hold(WRITER, [B, C], "Commit"));
     let put = stage.client(WRITER).put(KEY, 200);
-    until("A has the put", || version_at(&stage, A) > old).await?;
+    until("A has the put", || version_at(stage, A) > old).await?;
     let away = stage.isolate(A);
     [READER, WRITER].into_iter().for_each(|it| stage.restart(it));
     assert!(claim.await.is_err() && put.await.is_err());
     drop((unsent, partial));
     until("the reader runs", || stage.machine(READER).host().is_some()).await?;
+    Ok((old, away))
+}
+
+/// The claim is finished in a later epoch
+/// while that copy is away or `is_unreadable`, if it can be, and only then is the put read.
+async fn read_a_put_beside_a_dead_claim(stage: Stage, is_unreadable: bool) -> Played {
+    let no_rounds = [A, B, C].map(|node| stage.hold_rounds(node));
+    let (old, away) = fail_a_put_beside_a_dead_claim(&stage).await?;
     let (mut away, mut fault) = (Some(away), None);
     if is_unreadable {
         // A answers again, but does not get as far as making the put void.
@@ -288,9 +297,27 @@ fn a_put_that_was_read_does_not_look_failed_for_a_dead_claim_beside_it() {
 }
 
 #[test]
-#[should_panic(expected = "all say: a put that was read is lost")]
-fn known_issue_a_put_that_was_unreadable_beside_a_dead_claim_is_read_and_then_lost() {
+fn a_put_that_was_unreadable_beside_a_dead_claim_is_kept_if_it_is_then_read() {
     holds_with(with_versions, async |stage| read_a_put_beside_a_dead_claim(stage, true).await);
+}
+
+/// The claim waits for the put to be discarded, which must not wait for the claim.
+#[test]
+fn a_put_that_rots_for_good_beside_a_dead_claim_does_not_stop_its_key() {
+    holds_with(with_versions, async |stage| {
+        let (_, away) = fail_a_put_beside_a_dead_claim(&stage).await?;
+        rot_byte(&stage, &[A], 100).await;
+        drop(away);
+        stage.fence().await;
+        until_nothing(async || {
+            let found = stage.current().await.map(|it| it.map(|it| it.size_bytes));
+            (found != Ok(Some(300))).then(|| format!("a get gives {found:?}"))
+        })
+        .await?;
+        stage.until_whole().await?;
+        let claimed = put_conditionally(&stage).await;
+        stage.until_current(claimed).await
+    });
 }
 
 fn at_the_third_level(layout: &mut Layout) {
