@@ -243,7 +243,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [A seal makes a listing read each stale key singly](a-seal-cuts-a-listings-repair-short.md) | fixed |
 | [Each lone read waits for the same silent deputies](each-lone-read-waits-for-silent-deputies.md) | fixed |
 | [Flash is not emptied if its label has rotted too](rotten-labels-stop-the-emptying-of-flash.md) | fixed |
-| [rclone cannot upload a single file while etcd is down](a-repeated-create-bucket-needs-etcd.md) | open |
+| [rclone cannot upload a single file while etcd is down](a-repeated-create-bucket-needs-etcd.md) | fixed |
 | [A backup of a well-filled cluster cannot be restored onto disks of the same size](a-backup-does-not-fit-its-own-disks.md) | open |
 | [With three nodes, a rebuild that cannot end does not stop at 90%](three-nodes-overrun-the-stop.md) | open |
 | [Two lost nodes return to a well-filled cluster, and can be neither used nor replaced](lost-disks-return-to-a-full-cluster.md) | open |

@@ -29,7 +29,7 @@ pub use admin::api::{
     Command, DiskState, DiskStatus, Done, KeyStatus, NodeJobs, NodeStatus, Status, Target,
 };
 pub use admin::targets::TargetStatus;
-pub use admin::{READY_PATH, WHOLE_PATH};
+pub use admin::{LIVE_PATH, READY_PATH, WHOLE_PATH};
 pub use daemon::FlashLog;
 pub use manifest::{Manifest, ManifestNode};
 pub use operator::AdminClient;

@@ -6,20 +6,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cairn_map::registry::{Answer, Call, Error, Reply, Service, WATCH_TIMEOUT};
-use cairn_net::{Client, Credentials, Lane, Message, Peer, Server, Timing};
+use cairn_net::{Client, Credentials, Lane, Message, Server, Timing};
 
 /// Long enough for a flush on a busy disk. A dead or paused server is noticed sooner.
 const TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The calling end.
 pub struct RemoteRegistry {
-    server: Peer,
+    client: Client,
+    address: SocketAddr,
 }
 
 impl RemoteRegistry {
     /// The registry that is served at `address`. Dials when first used.
     pub fn new(client: &Client, address: SocketAddr) -> Self {
-        Self { server: client.peer(address) }
+        Self { client: client.clone(), address }
     }
 
     /// Serves `registry` at `address`, until the server is dropped.
@@ -45,7 +46,8 @@ impl Service for RemoteRegistry {
         let waits = matches!(call, Call::Watch { .. });
         let limit = if waits { WATCH_TIMEOUT + TIMEOUT } else { TIMEOUT };
         Box::pin(async move {
-            let reply = tokio::time::timeout(limit, self.server.call(Lane::Small, encode(&call)))
+            let server = self.client.peer(self.address);
+            let reply = tokio::time::timeout(limit, server.call(Lane::Small, encode(&call)))
                 .await
                 .map_err(unavailable)?
                 .map_err(unavailable)?;

@@ -1,11 +1,11 @@
-//! Making secrets, and keeping them in files that only their owner reads.
+//! Making secrets, and keeping them in files that strangers cannot read.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use cairn_map::AccessKey;
 use cairn_net::{Credentials, Secret};
 use rand::distr::{Alphanumeric, SampleString};
@@ -63,12 +63,26 @@ pub fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// Reads a file, but not one that others could have read too.
+/// Reads a file that somebody may have edited.
+pub fn read_text(path: &Path) -> Result<String> {
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    String::from_utf8(bytes).map_err(|error| {
+        let good = &error.as_bytes()[..error.utf8_error().valid_up_to()];
+        let line = good.split(|&byte| byte == b'\n').count();
+        anyhow!("line {line} of {} is not UTF-8; save the file in that encoding", path.display())
+    })
+}
+
+/// Reads a file that is its owner's alone, except that its group may read it, as Kubernetes has it.
 pub fn read_private(path: &Path) -> Result<String> {
     let cannot_read = || format!("cannot read {}", path.display());
     let mode = fs::metadata(path).with_context(cannot_read)?.mode();
-    ensure!(mode & 0o077 == 0, "others can read {0}; run `chmod 600 {0}`", path.display());
-    fs::read_to_string(path).with_context(cannot_read)
+    ensure!(
+        mode & 0o027 == 0,
+        "others can read or change {0}; run `chmod 600 {0}`, or 640 to let its group read it",
+        path.display()
+    );
+    Ok(read_text(path)?.trim_start_matches('\u{feff}').into())
 }
 
 /// The same, for a file of JSON.
@@ -86,9 +100,13 @@ pub fn read_secrets(path: &Path) -> Result<Vec<Secret>> {
 }
 
 /// Those [secrets](read_secrets), as the network uses them.
-pub fn read_credentials(path: &Path) -> Result<Credentials> {
-    let secrets = read_secrets(path)?;
-    Ok(Credentials::new(&secrets[0], &secrets[1..]))
+pub fn credentials(secrets: &[Secret]) -> Credentials {
+    Credentials::new(&secrets[0], &secrets[1..])
+}
+
+/// Whether two nodes with those [secrets](read_secrets) can talk to each other.
+pub fn agree(one: &[Secret], other: &[Secret]) -> bool {
+    one.contains(&other[0]) && other.contains(&one[0])
 }
 
 pub fn read_token(path: &Path) -> Result<String> {

@@ -114,7 +114,8 @@ pub async fn run(args: SetupArgs) -> Result<()> {
     let is_new = !out.join(Manifest::FILE).exists();
     let file_of = |machine: &Machine| shared.join(format!("{}.toml", machine.name));
     let old = machines.iter().map(file_of).filter(|file| !is_new && file.exists());
-    let site = Site::new(&args, &machines, old.map(|it| Config::load(&it)).collect::<Result<_>>()?);
+    let site =
+        Site::new(&args, &machines, old.map(|it| Config::load_alone(&it)).collect::<Result<_>>()?);
     let answer = args.memory_snapshots.map(|it| Setting::new("cluster.memory_snapshots", it));
     let (mut files, mut nodes, mut configs) = (Vec::new(), Vec::new(), Vec::new());
     let (mut added, mut revised) = (Vec::new(), Vec::new());
@@ -275,8 +276,14 @@ fn say_what_is_next(out: &Path, is_new: bool, added: &[&str], changed: &Changes)
     }
     if !changed.nodes.is_empty() {
         let files = String::from_iter(changed.files.iter().map(|it| format!("\n  {it}")));
+        let is_followed =
+            |it: &String| [secrets::SECRET_FILE, secrets::TOKEN_FILE].contains(&&**it);
+        let then = match changed.files.iter().all(is_followed) {
+            true => ". It takes that up in seconds; `cairn admin status` says if not",
+            false => ", and restart it",
+        };
         println!(
-            "\nSettings have changed for {}:{files}\nFor each, one at a time,\n{copy}, and restart it.",
+            "\nSettings have changed for {}:{files}\nFor each, one at a time,\n{copy}{then}.",
             changed.nodes.join(", ")
         );
     } else if !is_new {

@@ -43,7 +43,7 @@ pub fn stop(hangup: Hangup) -> Result<impl Future<Output = ()>> {
                 _ = terminations.recv() => return,
                 _ = hangups.recv() => match hangup_stops {
                     true => return,
-                    false => tracing::info!("SIGHUP is ignored; restart to apply new settings"),
+                    false => tracing::info!("SIGHUP is ignored; new secrets and limits need no signal, and other settings a restart"),
                 },
             }
         }

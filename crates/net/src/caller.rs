@@ -30,7 +30,7 @@ const DIRECT_BYTES: usize = 64 << 10;
 const DIRECT_CALLS: usize = 2;
 
 pub(crate) struct Dialer {
-    pub(crate) tls: Arc<rustls::ClientConfig>,
+    pub(crate) credentials: crate::Credentials,
     pub(crate) source: Option<IpAddr>,
     pub(crate) timing: Timing,
     pub(crate) runtime: tokio::runtime::Handle,
@@ -45,7 +45,7 @@ impl Dialer {
             setsockopt(&socket, sockopt::IpBindAddressNoPort, &true)?;
             socket.bind(SocketAddr::new(source, 0))?;
         }
-        let tls = rustls::ClientConnection::new(self.tls.clone(), address.ip().into());
+        let tls = rustls::ClientConnection::new(self.credentials.client(), address.ip().into());
         let tls = tls.map_err(io::Error::other)?;
         let handshake = async {
             let mut link = Link::new(socket.connect(address).await?, tls)?;
@@ -291,9 +291,9 @@ mod tests {
     /// Makes calls from several threads, while `task` stands in for that of the connection.
     fn race(task: fn(&Caller)) {
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let (tls, runtime) =
-            (Credentials::new(&Secret::generate(), &[]).client, runtime.handle().clone());
-        let dialer = Dialer { tls, source: None, timing: Timing::default(), runtime };
+        let (credentials, runtime) =
+            (Credentials::new(&Secret::generate(), &[]), runtime.handle().clone());
+        let dialer = Dialer { credentials, source: None, timing: Timing::default(), runtime };
         let caller = Arc::new(Caller::new(([127, 0, 0, 1], 1).into(), Arc::new(dialer)));
         *caller.state.lock() = State::Open(Vec::new());
         thread::scope(|scope| {

@@ -32,7 +32,7 @@ impl Client {
     /// calls may be made from anywhere.
     pub fn new(credentials: Credentials, source: Option<IpAddr>, timing: Timing) -> Self {
         let runtime = tokio::runtime::Handle::current();
-        let dialer = Arc::new(Dialer { tls: credentials.client, source, timing, runtime });
+        let dialer = Arc::new(Dialer { credentials, source, timing, runtime });
         Self { dialer, peers: Arc::default() }
     }
 
@@ -41,7 +41,13 @@ impl Client {
         Self { dialer: self.dialer.clone(), peers: Arc::default() }
     }
 
-    /// How many calls it has sent, to all peers together.
+    /// Gives later [peers](Self::peer) new connections, which prove the credentials as they are now.
+    /// The old ones finish their calls, and close when they are idle.
+    pub fn redial(&self) {
+        self.peers.store(Arc::default());
+    }
+
+    /// How many calls it has sent since it last [redialled](Self::redial), to all peers together.
     pub fn sent_calls(&self) -> u64 {
         self.peers.load().values().map(|it| it.0.small.sent_calls() + it.0.bulk.sent_calls()).sum()
     }

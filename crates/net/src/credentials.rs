@@ -7,6 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use aws_lc_rs::signature::Ed25519KeyPair;
 use aws_lc_rs::{hmac, rand};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -26,7 +27,7 @@ use rustls::{
 const WIRE_FORMATS: [&[u8]; 1] = [b"cairn/4"];
 
 /// What makes a node a member of its cluster: 256 random bits.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct Secret([u8; 32]);
 
 /// The text is not a [`Secret`].
@@ -74,11 +75,15 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// What a node shows to its peers, and what it accepts from them.
+/// What a node shows to its peers, and what it accepts from them. Clones change together.
 #[derive(Clone)]
-pub struct Credentials {
-    pub(crate) client: Arc<ClientConfig>,
-    pub(crate) server: Arc<ServerConfig>,
+pub struct Credentials(Arc<ArcSwap<Sides>>);
+
+#[derive(Clone)]
+struct Sides {
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+    members: Arc<Members>,
 }
 
 impl Credentials {
@@ -89,6 +94,24 @@ impl Credentials {
     pub fn new(current: &Secret, also_accepted: &[Secret]) -> Self {
         let accepted = also_accepted.iter().chain([current]);
         Self::from_keys(current.node_key(), accepted.flat_map(|s| s.node_key().cert).collect())
+    }
+
+    /// New connections go by `new`. A server soon closes those whose secret it no longer accepts.
+    pub fn replace(&self, new: &Self) {
+        self.0.store(new.0.load_full());
+    }
+
+    pub(crate) fn client(&self) -> Arc<ClientConfig> {
+        self.0.load().client.clone()
+    }
+
+    pub(crate) fn server(&self) -> Arc<ServerConfig> {
+        self.0.load().server.clone()
+    }
+
+    /// Whether the peer that has shown `key` would be admitted now.
+    pub(crate) fn accepts(&self, key: &CertificateDer<'_>) -> bool {
+        self.0.load().members.admit(key).is_ok()
     }
 
     fn from_keys(shown: CertifiedKey, accepted: Vec<CertificateDer<'static>>) -> Self {
@@ -115,12 +138,13 @@ impl Credentials {
         let mut server = ServerConfig::builder_with_provider(provider)
             .with_protocol_versions(&[&TLS13])
             .expect("the cipher suite is one of TLS 1.3")
-            .with_client_cert_verifier(members)
+            .with_client_cert_verifier(members.clone())
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(shown)));
         server.alpn_protocols = client.alpn_protocols.clone();
         server.send_tls13_tickets = 0;
 
-        Self { client: Arc::new(client), server: Arc::new(server) }
+        let sides = Sides { client: Arc::new(client), server: Arc::new(server), members };
+        Self(Arc::new(ArcSwap::from_pointee(sides)))
     }
 }
 
@@ -238,14 +262,35 @@ mod tests {
     #[tokio::test]
     async fn a_peer_with_no_wire_format_in_common_is_refused() {
         let present = Credentials::new(&Secret::generate(), &[]);
-        let mut other = present.clone();
-        Arc::make_mut(&mut other.client).alpn_protocols =
-            vec![b"cairn/2".to_vec(), b"cairn/3".to_vec()];
-        let error = call(other.clone(), present.clone()).await.unwrap_err();
+        let speaking = |formats: &[&str]| {
+            let mut sides = Sides::clone(&present.0.load());
+            Arc::make_mut(&mut sides.client).alpn_protocols =
+                formats.iter().map(|it| it.as_bytes().into()).collect();
+            Credentials(Arc::new(ArcSwap::from_pointee(sides)))
+        };
+        let error = call(speaking(&["cairn/2", "cairn/3"]), present.clone()).await.unwrap_err();
         assert!(error.to_string().contains("a release of Cairn that cannot work with"), "{error}");
 
-        Arc::make_mut(&mut other.client).alpn_protocols.push(b"cairn/4".to_vec());
-        call(other, present).await.unwrap();
+        call(speaking(&["cairn/2", "cairn/3", "cairn/4"]), present.clone()).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_busy_connection_ends_when_its_secret_is_no_longer_accepted() {
+        let [old, new] = [(); 2].map(|()| Secret::generate());
+        let own = Credentials::new(&old, &[]);
+        let (address, echo) = (([127, 0, 0, 1], 0).into(), async |request| Some(request));
+        let server = Server::bind(address, own.clone(), Timing::default(), echo).await.unwrap();
+        let peer = |secret| {
+            let client = Client::new(Credentials::new(secret, &[]), None, Timing::default());
+            client.peer(server.local_addr())
+        };
+        let leaked = peer(&old);
+        leaked.call(Lane::Small, Message::new("hello")).await.unwrap();
+
+        own.replace(&Credentials::new(&new, &[]));
+        let calls = async { while leaked.call(Lane::Small, Message::default()).await.is_ok() {} };
+        tokio::time::timeout(std::time::Duration::from_secs(30), calls).await.unwrap();
+        peer(&new).call(Lane::Small, Message::new("hello")).await.unwrap();
     }
 
     #[test]

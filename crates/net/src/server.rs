@@ -69,7 +69,7 @@ impl Server {
         let address = listener.local_addr()?;
         let [failed_handshakes, evicted_handshakes] = <[Counter; 2]>::default();
         let service = Arc::new(Service {
-            tls: credentials.server,
+            credentials,
             timing,
             handler,
             failures: Incidents::new(
@@ -106,7 +106,7 @@ impl Drop for Server {
 }
 
 struct Service<H> {
-    tls: Arc<rustls::ServerConfig>,
+    credentials: Credentials,
     timing: Timing,
     handler: H,
     failures: Incidents,
@@ -153,7 +153,8 @@ impl<H: Handler> Service<H> {
 
     /// Gives the link once the peer has proved the cluster's secret.
     async fn greet(&self, socket: TcpStream) -> io::Result<Link> {
-        let tls = rustls::ServerConnection::new(self.tls.clone()).map_err(io::Error::other)?;
+        let tls =
+            rustls::ServerConnection::new(self.credentials.server()).map_err(io::Error::other)?;
         let mut link = Link::new(socket, tls)?;
         let handshake = async {
             let mut early = Vec::new();
@@ -186,6 +187,9 @@ impl<H: Handler> Service<H> {
                 }
                 tick = pulse.tick() => {
                     let Tick::Beat = tick else { break Ok(()) };
+                    if !link.peer_key().is_some_and(|key| self.credentials.accepts(key)) {
+                        break Err(violation("a secret that is no longer accepted"));
+                    }
                     if owed_bytes > 0 || link.backlog_bytes() > 0 {
                         pulse.stir();
                     }

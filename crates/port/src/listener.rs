@@ -75,7 +75,7 @@ impl Listener {
         clients: Arc<Clients>,
         stop: impl Future<Output = ()>,
     ) {
-        let (Self { socket: listener, tls }, limits) = (self, clients.limits);
+        let Self { socket: listener, tls } = self;
         let mut stop = pin!(stop);
         // A stream, so that a connection that is waiting for room survives a turn of the loop.
         let mut arrivals = Box::pin(stream::unfold(listener, |listener| async {
@@ -92,7 +92,7 @@ impl Listener {
                 }
                 Some((tcp, meter)) = arrivals.next() => {
                     let (stopper, stopped) = oneshot::channel();
-                    let task = attend(tcp, meter, tls.clone(), handler.clone(), limits, stopped);
+                    let task = attend(tcp, meter, tls.clone(), handler.clone(), clients.limits(), stopped);
                     stoppers.insert(connections.spawn(task).id(), stopper);
                 }
             }
@@ -109,7 +109,7 @@ async fn next_socket(listener: &TcpListener, clients: &Arc<Clients>) -> (TcpStre
         while clients.has_too_many_sockets() {
             sleep(CLOSING_PAUSE).await;
         }
-        match accept(listener, clients.limits).await {
+        match accept(listener, clients).await {
             Ok((stream, address)) => loop {
                 match clients.enter(address) {
                     Ok(connection) => return (stream, Meter::new(connection)),
@@ -126,11 +126,11 @@ async fn next_socket(listener: &TcpListener, clients: &Arc<Clients>) -> (TcpStre
     }
 }
 
-async fn accept(listener: &TcpListener, limits: Limits) -> io::Result<(TcpStream, IpAddr)> {
+async fn accept(listener: &TcpListener, clients: &Clients) -> io::Result<(TcpStream, IpAddr)> {
     let (stream, from) = listener.accept().await?;
     stream.set_nodelay(true)?;
     // The kernel then drops a client that stops reading, at no cost to those that do not.
-    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits.download_stall))?;
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(clients.limits().download_stall))?;
     Ok((stream, cairn_net::client_at(from.ip())))
 }
 

@@ -112,7 +112,7 @@ impl Config {
         if named == Some(VERSION_4_REGION) { VERSION_4_REGION } else { &self.region }
     }
 
-    pub(crate) fn stall_timeout(&self) -> Duration {
+    fn stall_timeout(&self) -> Duration {
         Duration::from_secs(self.stall_timeout_s.into())
     }
 

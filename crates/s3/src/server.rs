@@ -56,6 +56,11 @@ impl Server {
         }
     }
 
+    /// The connections of its port.
+    pub fn clients(&self) -> &Arc<Clients> {
+        &self.clients
+    }
+
     /// Has it serve for so long after it is told to stop, so that a balancer can take it out first.
     pub fn with_stop_notice(self, stop_notice: Duration) -> Self {
         Self { stop_notice, ..self }

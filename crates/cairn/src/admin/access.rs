@@ -32,8 +32,8 @@ pub fn imported(
 ) -> Result<AccessKey> {
     ensure!(
         (3..=128).contains(&id.len())
-            && id.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.".contains(&it)),
-        "a key's id is 3 to 128 letters, digits, dots, dashes or underscores"
+            && id.bytes().all(|it| it.is_ascii_alphanumeric() || b"-_.@".contains(&it)),
+        "a key's id is 3 to 128 letters, digits, dots, dashes, underscores or @"
     );
     ensure!(
         (8..=128).contains(&secret.len()) && secret.bytes().all(|it| it.is_ascii_graphic()),

@@ -47,9 +47,12 @@ use self::api::{
     COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes,
     SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VersionName,
 };
-use crate::daemon::{CONTENT_TYPE, Daemon, Metrics};
+use crate::daemon::{AdminToken, CONTENT_TYPE, Daemon, Metrics};
 use crate::system;
 
+/// Answers 200 as long as the process can answer at all. No restart cures a want of peers or of the
+/// registry, so those do not count.
+pub const LIVE_PATH: &str = "/health/live";
 /// Answers 200 when this node serves requests.
 pub const READY_PATH: &str = "/health/ready";
 /// Answers 200 when every partition has three good copies, and otherwise says why not.
@@ -65,7 +68,7 @@ type Shared = State<Arc<Daemon>>;
 type Answer<T> = Result<T, (StatusCode, String)>;
 
 /// Serves until the process ends.
-pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metrics: Metrics) {
+pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: AdminToken, metrics: Metrics) {
     let connections = (system::file_limit() / FILE_SHARE).clamp(2, MAX_CONNECTIONS);
     let limits = Limits {
         connections,
@@ -97,6 +100,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: String, metri
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .layer(from_fn_with_state(guard.clone(), token::check));
     let all = Router::new()
+        .route(LIVE_PATH, get(async || "live\n"))
         .route(READY_PATH, get(ready))
         .route(WHOLE_PATH, get(whole))
         .route("/metrics", get(scrape).with_state((guard.clone(), metrics)))

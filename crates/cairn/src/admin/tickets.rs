@@ -10,10 +10,12 @@ use cairn_map::Bucket;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 
+use crate::daemon::AdminToken;
+
 const TICKET_LIFE_S: u64 = 600;
 
 #[derive(Clone)]
-pub struct Tickets(hmac::Key);
+pub struct Tickets(AdminToken);
 
 #[derive(Deserialize)]
 pub struct Ticket {
@@ -36,8 +38,13 @@ impl Ticket {
 }
 
 impl Tickets {
-    pub fn new(token: &str) -> Self {
-        Self(hmac::Key::new(hmac::HMAC_SHA256, token.as_bytes()))
+    pub fn new(token: &AdminToken) -> Self {
+        Self(token.clone())
+    }
+
+    /// So links end with the token that they were made under.
+    fn key(&self) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, self.0.get().as_bytes())
     }
 
     pub fn link(&self, bucket: &Bucket, address: cairn_cluster::Address) -> String {
@@ -49,7 +56,7 @@ impl Tickets {
             expires: now_s() + TICKET_LIFE_S,
             signature: String::new(),
         };
-        let signature = hex::encode(hmac::sign(&self.0, &ticket.signed()));
+        let signature = hex::encode(hmac::sign(&self.key(), &ticket.signed()));
         let Ticket { bucket, bucket_id, key, version, expires, .. } = &ticket;
         let encode = |text| utf8_percent_encode(text, NON_ALPHANUMERIC);
         let version =
@@ -62,7 +69,7 @@ impl Tickets {
 
     pub fn admits(&self, ticket: &Ticket) -> bool {
         let signature = hex::decode(&ticket.signature).unwrap_or_default();
-        hmac::verify(&self.0, &ticket.signed(), &signature).is_ok() && now_s() < ticket.expires
+        hmac::verify(&self.key(), &ticket.signed(), &signature).is_ok() && now_s() < ticket.expires
     }
 }
 

@@ -23,7 +23,7 @@ use tokio::time::{sleep, timeout};
 use super::api::{JOBS_PATH, KEYS_PATH, LOCATE_PATH, SAFE_TO_STOP_PATH, STATUS_PATH, USAGE_PATH};
 use super::named_tokens::{self, TokenStatus};
 use super::{Answer, unavailable};
-use crate::daemon::{Daemon, audit};
+use crate::daemon::{AdminToken, Daemon, audit};
 
 const ADVICE: &str = "send a token from `create-token`, or the contents of the node's \
     `admin_token_file`, as a bearer token\n";
@@ -53,19 +53,19 @@ const VIEWS: [(Method, &str); 10] = [
 pub struct Holder(pub String);
 
 pub struct Guard {
-    expected: String,
+    expected: AdminToken,
     daemon: Arc<Daemon>,
     turn: Mutex<()>,
     wrong_tokens: Incidents,
 }
 
 impl Guard {
-    pub fn new(token: &str, daemon: Arc<Daemon>, registry: &mut Registry) -> Arc<Self> {
+    pub fn new(token: &AdminToken, daemon: Arc<Daemon>, registry: &mut Registry) -> Arc<Self> {
         let counter = Counter::default();
         let help = "Requests to the admin port that needed the token and lacked it";
         registry.register("admin_wrong_tokens", help, counter.clone());
         Arc::new(Self {
-            expected: token.into(),
+            expected: token.clone(),
             daemon,
             turn: Mutex::default(),
             wrong_tokens: Incidents::new("a request to the admin port had a wrong token", counter),
@@ -74,7 +74,7 @@ impl Guard {
 
     fn find(&self, headers: &HeaderMap, map: Option<Arc<Map>>) -> Option<TokenStatus> {
         let shown = headers.get(header::AUTHORIZATION)?.as_bytes().strip_prefix(b"Bearer ")?;
-        if verify_slices_are_equal(shown, self.expected.as_bytes()).is_ok() {
+        if verify_slices_are_equal(shown, self.expected.get().as_bytes()).is_ok() {
             return Some(TokenStatus { name: NODES_OWN.into(), read_only: false, works: true });
         }
         named_tokens::find(&*map?, str::from_utf8(shown).ok()?)

@@ -10,6 +10,9 @@ use toml_edit::{DocumentMut, Item};
 
 use super::Config;
 
+/// These are text even if they look like a number, as a cloud's zones do.
+const NAMES: [&str; 2] = ["name", "zone"];
+
 /// One setting, as given on the command line: `storage.cache_size=1GiB`.
 #[derive(Debug, Clone)]
 pub struct Setting {
@@ -23,8 +26,10 @@ impl FromStr for Setting {
     fn from_str(text: &str) -> Result<Self> {
         let (name, value) = text.split_once('=').context("write it as NAME=VALUE")?;
         // Shells eat quotes, so whatever is not a TOML value is taken for a string.
-        let value = value.parse().unwrap_or_else(|_| value.into());
-        Ok(Self { name: name.trim().into(), value })
+        let name = name.trim();
+        let fits = |it: &Value| it.is_str() || !NAMES.contains(&name);
+        let value = value.parse().ok().filter(fits).unwrap_or_else(|| value.into());
+        Ok(Self { name: name.into(), value })
     }
 }
 
@@ -55,7 +60,7 @@ impl Setting {
 /// What a node would make of `file` with `settings` changed, and its new text if any differs. Its
 /// comments and its other settings stay.
 pub fn revise(file: &Path, settings: &[Setting]) -> Result<(Option<String>, Config)> {
-    let before = Config::load(file)?;
+    let before = Config::load_alone(file)?;
     let text = std::fs::read_to_string(file)?;
     let mut document: DocumentMut = text.parse()?;
     for Setting { name, value } in settings {
@@ -92,6 +97,18 @@ pub fn revise(file: &Path, settings: &[Setting]) -> Result<(Option<String>, Conf
 pub struct Draft(Table);
 
 impl Draft {
+    pub(super) fn parse(text: &str) -> Result<Self> {
+        text.parse().map(Self).map_err(|error| super::syntax_error(text, &error))
+    }
+
+    /// Its settings, with `overrides` on top.
+    pub(super) fn with(mut self, overrides: &[Setting]) -> Table {
+        for Setting { name, value } in overrides {
+            self.set(name, value.clone());
+        }
+        self.0
+    }
+
     /// Sets `name`, which may have a table's name and a dot before it.
     pub fn set(&mut self, name: &str, value: impl Into<Value>) {
         let (table, key) = match name.split_once('.') {
@@ -120,11 +137,8 @@ impl Draft {
     }
 
     /// The file's text, with `overrides` on top; and what a node would make of it in `folder`.
-    pub fn finish(mut self, overrides: &[Setting], folder: &Path) -> Result<(String, Config)> {
-        for Setting { name, value } in overrides {
-            self.set(name, value.clone());
-        }
-        let text = toml::to_string_pretty(&self.0)?;
+    pub fn finish(self, overrides: &[Setting], folder: &Path) -> Result<(String, Config)> {
+        let text = toml::to_string_pretty(&self.with(overrides))?;
         let config = Config::parse(&text, folder)?;
         Ok((text, config))
     }

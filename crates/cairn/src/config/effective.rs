@@ -1,12 +1,13 @@
 //! `cairn check-config`: whether a node would start with a file, and with which values.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use toml::{Table, Value};
 
-use super::Config;
+use super::{Config, environment};
 
 #[derive(clap::Args)]
 pub struct CheckConfigArgs {
@@ -19,7 +20,7 @@ pub struct CheckConfigArgs {
 pub async fn check(args: &CheckConfigArgs) -> Result<()> {
     let config = Config::load(&args.file)?;
     config.check_against_this_machine()?;
-    config.credentials()?;
+    config.secrets()?;
     config.admin_token()?;
     if config.master_key_command.is_some() || config.needed_master_key_file().is_some() {
         config.read_master_keys().await?;
@@ -30,10 +31,14 @@ pub async fn check(args: &CheckConfigArgs) -> Result<()> {
     }
     config.warnings().for_each(|warning| eprintln!("Warning: {warning}."));
     let given = Value::Table(std::fs::read_to_string(&args.file)?.parse::<Table>()?);
+    let overrides = environment::settings()?;
     let mut text = "# This file is valid. On this machine, a node would use:".to_owned();
     for (name, value) in settings(&config) {
         let is_given = name.split('.').try_fold(&given, |table, key| table.get(key)).is_some();
         text += &match value {
+            Some(value) if let Some(from) = overrides.iter().find(|it| it.name() == name) => {
+                format!("\n{name} = {value}  # from {}", environment::variable(from))
+            }
             Some(value) if is_given => format!("\n{name} = {value}"),
             Some(value) => format!("\n{name} = {value}  # default"),
             None => format!("\n# {name} is not set"),
@@ -41,6 +46,16 @@ pub async fn check(args: &CheckConfigArgs) -> Result<()> {
     }
     println!("{text}");
     Ok(())
+}
+
+impl Config {
+    /// The names of the settings that `other` has another value for.
+    pub fn differences(&self, other: &Self) -> BTreeSet<String> {
+        let (own, others) = (settings(self), settings(other));
+        let differing =
+            own.iter().chain(&others).filter(|it| own.contains(it) != others.contains(it));
+        differing.map(|(name, _)| name.clone()).collect()
+    }
 }
 
 fn settings(config: &Config) -> Vec<(String, Option<Value>)> {

@@ -3,8 +3,10 @@
 mod certificate;
 mod draft;
 mod effective;
+mod environment;
 mod flash_log;
 mod master_keys;
+mod names;
 mod registry;
 mod text;
 mod tls;
@@ -20,7 +22,7 @@ use bytesize::ByteSize;
 use cairn_cluster::Upkeep;
 use cairn_disk::{Interface, Profile};
 use cairn_map::{Level, REPLICAS};
-use cairn_net::Credentials;
+use cairn_net::Secret;
 use cairn_store::{Geometry, LatencyLimits};
 use cairn_units::{some_capacity, some_duration};
 use serde::Deserialize;
@@ -28,10 +30,11 @@ use serde::Deserialize;
 pub use self::certificate::{Flaw, Names, validity};
 pub use self::draft::{Draft, Setting, revise};
 pub use self::effective::{CheckConfigArgs, check};
+pub use self::environment::refuse_settings as refuse_settings_in_environment;
 pub use self::master_keys::COMMAND_TIMEOUT as KEY_COMMAND_TIMEOUT;
 pub use self::registry::RegistrySettings;
-pub use self::text::read_text;
 pub use self::tls::TlsSettings;
+pub use crate::secrets::read_text;
 use crate::{secrets, system};
 
 const ACCESS_LOG_HOURS: NonZeroUsize = NonZeroUsize::new(24).unwrap();
@@ -173,16 +176,37 @@ pub struct Cluster {
 }
 
 impl Config {
+    /// As the node of this machine has it, with the settings in the environment.
     pub fn load(path: &Path) -> Result<Self> {
+        Self::read(path, &environment::settings()?, None)
+    }
+
+    /// The file alone, which may be another machine's.
+    pub fn load_alone(path: &Path) -> Result<Self> {
+        Self::read(path, &[], None)
+    }
+
+    /// What the file of this running node says now. It waits for no name server.
+    pub fn reload(&self, path: &Path) -> Result<Self> {
+        Self::read(path, &environment::settings()?, Some(&self.listen))
+    }
+
+    fn read(path: &Path, overrides: &[Setting], known: Option<&Listen>) -> Result<Self> {
         let path = std::path::absolute(path)?;
         let text = read_text(&path)?;
         let folder = path.parent().context("a file has a folder")?;
-        Self::parse(&text, folder).with_context(|| format!("{} is wrong", path.display()))
+        let config = Draft::parse(&text).and_then(|it| Self::of(it.with(overrides), folder, known));
+        config
+            .with_context(|| format!("{}{} is wrong", path.display(), environment::note(overrides)))
     }
 
     /// Relative paths in `text` start from `folder`.
     fn parse(text: &str, folder: &Path) -> Result<Self> {
-        let document = toml::Deserializer::parse(text).map_err(|it| syntax_error(text, &it))?;
+        Self::of(Draft::parse(text)?.with(&[]), folder, None)
+    }
+
+    fn of(mut document: toml::Table, folder: &Path, known: Option<&Listen>) -> Result<Self> {
+        names::resolve(&mut document, known)?;
         let mut config: Self = serde_path_to_error::deserialize(document).map_err(|error| {
             match error.path().iter().next() {
                 Some(_) => anyhow!("`{}`: {}", error.path(), error.inner().message()),
@@ -253,8 +277,8 @@ impl Config {
         self.storage.flash_cache_dir.as_ref().unwrap_or(&self.state_dir)
     }
 
-    pub fn credentials(&self) -> Result<Credentials> {
-        secrets::read_credentials(&self.secret_file).context("`secret_file`")
+    pub fn secrets(&self) -> Result<Vec<Secret>> {
+        secrets::read_secrets(&self.secret_file).context("`secret_file`")
     }
 
     pub fn admin_token(&self) -> Result<String> {

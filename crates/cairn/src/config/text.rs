@@ -2,19 +2,9 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, bail};
 
 use super::Config;
-
-/// Reads a file that somebody may have edited.
-pub fn read_text(path: &Path) -> Result<String> {
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    String::from_utf8(bytes).map_err(|error| {
-        let good = &error.as_bytes()[..error.utf8_error().valid_up_to()];
-        let line = good.split(|&byte| byte == b'\n').count();
-        anyhow!("line {line} of {} is not UTF-8; save the file in that encoding", path.display())
-    })
-}
 
 /// Refuses a `path` that is written as for a shell, unless `folder` shows that it is meant as it is.
 /// That of a disk may also have been meant for several.

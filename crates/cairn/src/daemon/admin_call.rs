@@ -1,7 +1,7 @@
 //! What one node asks of another on an operator's behalf, so that any admin endpoint serves for
 //! the whole cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use cairn_cluster::{DiskState, Format, Leave};
 use cairn_map::DiskId;
-use cairn_net::{Lane, Message, Peer};
+use cairn_net::{Client, Lane, Message, Peer};
 use cairn_store::Key;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -139,6 +139,21 @@ impl Daemon {
             "{name} is running at {address}; correct `listen.advertise`, or stop that one first"
         );
         Ok(true)
+    }
+
+    /// The names of the other nodes that answer calls through `client`.
+    pub(super) async fn peers_that_answer(
+        &self,
+        client: &Client,
+        map: &cairn_map::Map,
+    ) -> BTreeSet<String> {
+        let answers = async |node: &cairn_map::Node| {
+            let peer = client.peer(node.address.parse().ok()?);
+            call::<u64>(&peer, &node.name, AdminCall::Identify).await.ok()?;
+            Some(node.name.clone())
+        };
+        let others = map.nodes().filter(|it| it.name != self.config.name);
+        futures::future::join_all(others.map(answers)).await.into_iter().flatten().collect()
     }
 
     pub(super) async fn answer_admin_call(self: Arc<Self>, call: Addressed) -> Message {

@@ -17,7 +17,6 @@ use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
 use super::{Daemon, FlashLog};
-use crate::config::Config;
 
 /// A drive that hangs when it is opened must not keep the others from serving.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(20);
@@ -108,7 +107,7 @@ impl Daemon {
             return;
         }
         // A path that has been taken out of the file may have another use by now.
-        let config = Config::load(&self.config_path);
+        let config = self.config.reload(&self.config_path);
         *self.devices.config_error.lock() = config.as_ref().err().map(|it| format!("{it:#}"));
         let (Ok(host), Ok(config)) = (self.host(), config) else { return };
         self.devices.denied.lock().retain(|path| config.disks.contains(path));
@@ -191,7 +190,7 @@ impl Daemon {
     async fn add_listed_disks(&self, wanted: Option<PathBuf>, asked: Leave) -> Result<()> {
         let host = self.host()?;
         let _turn = self.devices.turn.read().await;
-        let mut paths = Config::load(&self.config_path)?.disks;
+        let mut paths = self.config.reload(&self.config_path)?.disks;
         if let Some(wanted) = wanted {
             ensure!(
                 paths.contains(&wanted),

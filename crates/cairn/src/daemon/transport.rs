@@ -32,6 +32,11 @@ impl Network {
         [&self.client].into_iter().chain(&self.spares).map(Client::sent_calls).sum()
     }
 
+    /// See [`Client::redial`].
+    pub fn redial(&self) {
+        [&self.client].into_iter().chain(&self.spares).for_each(Client::redial);
+    }
+
     pub fn peer_at(&self, address: SocketAddr) -> Peer {
         self.client.peer(address)
     }

@@ -11,15 +11,16 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use cairn_map::registry::Embedded;
-use cairn_net::{Client, Timing};
+use cairn_net::{Client, Credentials, Secret, Timing};
 
 use self::folder::DevFolder;
 use self::nodes::Nodes;
 use crate::config::Setting;
 use crate::manifest::Manifest;
 use crate::signals::{self, Hangup};
-use crate::{AdminClient, Command, RemoteRegistry, founding, system};
+use crate::{AdminClient, Command, RemoteRegistry, founding, secrets, system};
 
+const READ_SECRETS_EVERY: Duration = Duration::from_millis(500);
 const RAISE_LEVEL_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -88,6 +89,7 @@ pub struct DevArgs {
 }
 
 pub fn run(args: DevArgs) -> Result<()> {
+    crate::config::refuse_settings_in_environment()?;
     system::start_logging();
     system::abort_on_panic();
     signals::log_fatal_ones();
@@ -103,7 +105,9 @@ pub fn run(args: DevArgs) -> Result<()> {
 async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
     let mut stop = pin!(signals::stop(Hangup::Stops)?);
     let (manifest, config) = folder.configure(args)?;
-    let credentials = config.credentials()?;
+    let secrets = config.secrets()?;
+    let credentials = secrets::credentials(&secrets);
+    tokio::spawn(follow_secrets(config.secret_file.clone(), secrets, credentials.clone()));
     let _registry = match config.registry.embedded {
         None => None,
         Some(address) => {
@@ -150,6 +154,20 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
     };
     // The registry outlives the nodes, which record in it that they stopped cleanly.
     outcome.and(nodes.stop().await)
+}
+
+/// Keeps the registry in step with the nodes, which say so if the file is wrong.
+async fn follow_secrets(file: PathBuf, mut held: Vec<Secret>, credentials: Credentials) {
+    loop {
+        tokio::time::sleep(READ_SECRETS_EVERY).await;
+        if let Ok(new) = secrets::read_secrets(&file)
+            && new != held
+            && secrets::agree(&new, &held)
+        {
+            credentials.replace(&secrets::credentials(&new));
+            held = new;
+        }
+    }
 }
 
 /// Finishes an upgrade, since all nodes have started from one program. Says whether that is done.

@@ -3,6 +3,7 @@
 mod client;
 mod disputes;
 mod encryption;
+mod keys;
 mod put_back;
 mod safe_to_stop;
 mod settings;
@@ -169,16 +170,16 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
             args.show(&location, tables::location(&location))
         }
         Action::Keys => {
-            let keys = if status.level < cairn_map::Level::THIRD.0 {
-                status.keys
-            } else {
-                client.keys()?
-            };
+            let keys = keys::in_force(&client, &status)?;
             args.show(&keys, tables::keys(&keys))
         }
         Action::Wait { .. } => {
             let status = wait::until_whole(&client, status, &progress)?;
             args.show(&status, tables::headline(&status))
+        }
+        Action::Command(command @ Command::CreateKey { .. }) => {
+            let done = keys::create_once(&client, &status, command)?;
+            args.show(&done, tables::done(&done))
         }
         Action::Command(Command::AcceptTime { .. }) if !args.yes => {
             let done = client.execute(&time::confirmed(&client)?)?;

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use cairn_net::Secret;
 
 use crate::config::Config;
 use crate::{secrets, system};
@@ -38,13 +37,11 @@ pub fn check_secret(bundle: &Path, shared: &Path, config: &Config) -> Result<()>
     let Some(before) = before else { return Ok(()) };
     let now =
         secrets::read_secrets(file).with_context(|| format!("{} is wrong", file.display()))?;
-    let accepts =
-        |all: &[Secret], of: &[Secret]| all.iter().any(|it| it.to_hex() == of[0].to_hex());
     ensure!(
-        accepts(&now, &before) && accepts(&before, &now),
+        secrets::agree(&now, &before),
         "nothing was done, as a node that restarts with {} would be cut off from the others. Put the \
-         old secret back, from {}. Then make three passes, and after each run this and restart every \
-         node: add the new secret as a second line; swap the lines; remove the old one. If the nodes \
+         old secret back, from {}. Then make three passes, and after each run this and copy the file to \
+         every node: add the new secret as a second line; swap the lines; remove the old one. If the nodes \
          have the new one already, or all will stop at once, delete {} instead",
         file.display(),
         bundle.display(),

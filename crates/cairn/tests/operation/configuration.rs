@@ -55,6 +55,9 @@ const MISTAKES: &[(&str, &str, &str)] = &[
     ),
     ("\"token\"", "\"short\"", "`admin_token_file`"),
     ("127.0.0.1:PORT0", "localhost", "`listen.s3`"),
+    ("127.0.0.1:PORT0", "127.1:PORT0", "`listen.s3`"),
+    ("127.0.0.1:PORT0", "${HOSTNAME}:PORT0", "CAIRN__LISTEN__"),
+    ("\"token\"", "\"shared\"", "chmod 600"),
     ("PORT1", "PORT0", "`listen.admin`"),
     ("127.0.0.1:PORT0", "0.0.0.0:PORT1", "`listen.admin`"),
     ("nodes = ", "advertise = \"127.0.0.1:0\"\nnodes = ", "`listen.advertise`"),
@@ -108,6 +111,7 @@ fn each_mistake_is_named_before_any_disk_is_touched() {
     for (name, text, mode) in [
         ("secret", &*secret, 0o600),
         ("public", &secret, 0o644),
+        ("shared", &secret, 0o660),
         ("token", "a-long-enough-token", 0o600),
         ("short", "1234", 0o600),
     ] {

@@ -213,8 +213,7 @@ fn a_key_that_has_created_too_many_buckets_is_refused_until_it_is_allowed_again(
 
 /// rclone sends this before it uploads a single file.
 #[test]
-#[should_panic(expected = "creating a bucket that exists gives 503")]
-fn known_issue_creating_a_bucket_that_exists_needs_etcd() {
+fn creating_a_bucket_that_exists_needs_no_etcd() {
     let mut etcd = EtcdCluster::start();
     let cluster = Cluster::on_etcd(&etcd, 3);
     create_bucket(&cluster, 0, "photos");
@@ -223,4 +222,6 @@ fn known_issue_creating_a_bucket_that_exists_needs_etcd() {
     if let Err(error) = cluster.s3(0, "photos").create_bucket() {
         panic!("creating a bucket that exists gives {error}");
     }
+    assert!(cluster.admin(&["create-bucket", "photos"]).unwrap().contains("exists already"));
+    assert!(cluster.s3(0, "other").create_bucket().unwrap_err().starts_with("503"));
 }

@@ -15,6 +15,7 @@ mod disks;
 mod etcd;
 mod etcd_settings;
 mod first_release;
+mod fleet;
 #[path = "../harness/mod.rs"]
 mod harness;
 mod identity;

@@ -79,6 +79,12 @@ impl Coordinator {
         }
     }
 
+    /// Whether the bucket exists, and nobody is removing it. That needs no registry.
+    pub async fn has_open_bucket(self: &Arc<Self>, name: &str) -> bool {
+        let is_open = |map: &Map| map.bucket_named(name).is_some_and(|it| it.closing.is_none());
+        is_open(&self.node.map()) && self.current_map().await.is_ok_and(|map| is_open(&map))
+    }
+
     /// Done if the bucket exists, and no removal that has been answered can still take it.
     pub async fn keep_bucket(self: &Arc<Self>, name: &str) -> Result<(), Error> {
         let id = self.node.peek_map().bucket_named(name).ok_or(Error::Unavailable)?.id;

@@ -174,7 +174,7 @@ impl Charge {
             }
             Some(())
         };
-        let growth = timeout(connection.clients.limits.memory_wait, growth);
+        let growth = timeout(connection.clients.limits().memory_wait, growth);
         let Some(Ok(Some(()))) = connection.unless_evicted(growth).await else {
             return self.refuse();
         };
@@ -210,7 +210,7 @@ impl Charge {
     }
 
     fn limit_bytes(&self, may_use_reserve: bool) -> u64 {
-        let all_bytes = self.connection.clients.limits.body_bytes;
+        let all_bytes = self.connection.clients.limits().body_bytes;
         all_bytes - if may_use_reserve { 0 } else { all_bytes / RESERVED_SHARE }
     }
 
@@ -336,6 +336,6 @@ mod tests {
         let [first, second] = &connections;
         let outcomes = tokio::join!(request(first, FULL_PAUSE), request(second, 2 * FULL_PAUSE));
         assert_ne!(outcomes.0.is_ok(), outcomes.1.is_ok());
-        assert!(began.elapsed() < first.clients.limits.memory_wait);
+        assert!(began.elapsed() < first.clients.limits().memory_wait);
     }
 }

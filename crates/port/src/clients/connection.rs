@@ -107,6 +107,11 @@ impl Connection {
         self.opened.get().map_or(self.address, |it| it.0)
     }
 
+    /// How long its client may stop sending in the middle of a body.
+    pub fn stall_timeout(&self) -> Duration {
+        self.clients.limits().stall
+    }
+
     /// Such as 1.3, if it has TLS.
     pub fn tls_version(&self) -> Option<f64> {
         self.opened.get()?.1
@@ -247,7 +252,7 @@ impl Connection {
             return true;
         }
         let (clients, used_bytes) = (&self.clients, self.head.lock().resize(head_bytes));
-        let (pool, limit_bytes) = (clients.pool(Resource::Heads), clients.limits.head_bytes);
+        let (pool, limit_bytes) = (clients.pool(Resource::Heads), clients.limits().head_bytes);
         let has_room = used_bytes <= limit_bytes
             || clients.make_room(Resource::Heads, self, limit_bytes).is_some();
         if !has_room {

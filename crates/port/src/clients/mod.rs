@@ -18,6 +18,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use cairn_cluster::Budget;
 use cairn_net::Incidents;
 use parking_lot::Mutex;
@@ -49,7 +50,7 @@ pub const CLOSING_PAUSE: Duration = Duration::from_millis(1);
 pub const FULL_PAUSE: Duration = Duration::from_millis(20);
 
 /// What the clients of a port may hold, and for how long.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Limits {
     /// A further one takes the place of one that is waiting for its client, or waits until one is.
     pub connections: usize,
@@ -100,7 +101,7 @@ impl EncodeMetric for Usage {
 
 /// The open connections of one port.
 pub struct Clients {
-    pub(crate) limits: Limits,
+    limits: ArcSwap<Limits>,
     /// By [`Resource`].
     pools: [Pool; 3],
     table: Mutex<Table>,
@@ -169,7 +170,7 @@ impl Clients {
         registry.register("failed_accepts", "Errors in accepting a connection", failed.clone());
         let message = format!("the {port} port cannot accept a connection; check `ulimit -n`");
         Arc::new(Self {
-            limits,
+            limits: ArcSwap::from_pointee(limits),
             pools,
             table: Mutex::default(),
             queues: Default::default(),
@@ -181,15 +182,29 @@ impl Clients {
         })
     }
 
+    /// Those in force.
+    pub fn limits(&self) -> Limits {
+        **self.limits.load()
+    }
+
+    /// Takes up `new` limits, but for those on memory. They close no connection until another comes,
+    /// and one that is open keeps its timeouts for idling and for downloads.
+    pub fn set_limits(&self, new: Limits) {
+        let Limits { head_bytes, body_bytes, .. } = self.limits();
+        self.limits.store(Arc::new(Limits { head_bytes, body_bytes, ..new }));
+    }
+
     /// Whether evicted connections must close before another is accepted.
     pub(crate) fn has_too_many_sockets(&self) -> bool {
-        self.pool(Resource::Connections).budget.used() as usize
-            > self.limits.connections + MAX_CLOSING
+        let sockets = self.pool(Resource::Connections).budget.used() as usize;
+        // After the limit was lowered, more may be open. Only a new one has those evicted.
+        sockets > self.limits().connections + MAX_CLOSING
+            && sockets > self.table.lock().count + MAX_CLOSING
     }
 
     /// Makes room for a new connection.
     pub(crate) fn enter(self: &Arc<Self>, address: IpAddr) -> Result<Arc<Connection>, Full> {
-        let Limits { connections, connections_per_address, .. } = self.limits;
+        let Limits { connections, connections_per_address, .. } = self.limits();
         let mut table = self.table.lock();
         let own = table.by_address.get(&address).filter(|own| own.len() >= connections_per_address);
         let shortage = match own {

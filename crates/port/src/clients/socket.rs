@@ -75,7 +75,7 @@ impl Meter {
                 Poll::Ready(Ok(0))
             })
         });
-        timeout(connection.clients.limits.stall, handshake).await??;
+        timeout(connection.clients.limits().stall, handshake).await??;
         connection.await_head();
         Ok(Transport::Tls(secured.expect("the handshake has ended")))
     }

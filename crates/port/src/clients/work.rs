@@ -47,7 +47,7 @@ impl Connection {
             let _first = queues[queue % queues.len()].lock().await;
             free_kib.acquire_many((bytes / 1024).min(*limit_kib) as u32).await.ok()
         });
-        let turn = timeout(clients.limits.memory_wait, turn).await.ok().flatten();
+        let turn = timeout(clients.limits().memory_wait, turn).await.ok().flatten();
         turn.map(Some).ok_or_else(|| self.refuse_memory())
     }
 }

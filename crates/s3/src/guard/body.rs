@@ -34,7 +34,7 @@ impl Guard {
         chain: Option<Chain>,
         connection: &Arc<Connection>,
     ) -> S3Result<(Body, Option<Payload>)> {
-        let stall_timeout = self.config.stall_timeout();
+        let stall_timeout = connection.stall_timeout();
         // `hyper` undoes only the chunks, so any other coding would be taken for the body itself.
         let is_chunks = |coding: &HeaderValue| coding.as_bytes().eq_ignore_ascii_case(b"chunked");
         if !headers.get_all(TRANSFER_ENCODING).iter().all(is_chunks) {

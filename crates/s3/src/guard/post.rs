@@ -68,7 +68,7 @@ impl Guard {
         )?;
         let size_bytes = body.size_hint().exact().ok_or_else(|| s3_error!(MissingContentLength))?;
         let form = Form::read(payload::source_of(body, connection), size_bytes, boundary);
-        let form = tokio::time::timeout(self.config.stall_timeout(), form).await;
+        let form = tokio::time::timeout(connection.stall_timeout(), form).await;
         let Form { mut fields, filename, rest } = form.map_err(|_| payload::stalled())??;
 
         let (found, policy) = self.authenticate_form(&fields, began).await?;
@@ -152,7 +152,7 @@ impl Guard {
         headers: &HeaderMap,
         connection: &Arc<Connection>,
     ) -> S3Result<Payload> {
-        let (stall_timeout, rest_bytes) = (self.config.stall_timeout(), rest.size_bytes);
+        let (stall_timeout, rest_bytes) = (connection.stall_timeout(), rest.size_bytes);
         let verifier = |size_bytes| {
             Verifier::for_request(headers, Some(size_bytes), None)?.with_checksum(headers)
         };

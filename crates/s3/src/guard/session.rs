@@ -164,7 +164,7 @@ impl Guard {
         if !head.parts.headers.contains_key(AUTHORIZATION) {
             return Err(permit::unsigned());
         }
-        let (most, patience) = (Verifier::new(MAX_REQUEST_BYTES), self.config.stall_timeout());
+        let (most, patience) = (Verifier::new(MAX_REQUEST_BYTES), connection.stall_timeout());
         let body = Payload::of_request(body, most, Charge::new(connection), patience)
             .collect_undeclared(|_| s3_error!(MaxMessageLengthExceeded, "the request is too long"));
         let body = tokio::time::timeout(patience, body).await.map_err(|_| payload::stalled())??;

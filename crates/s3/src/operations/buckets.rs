@@ -65,6 +65,7 @@ impl Operations {
             self.admit_change(permit(&request.extensions), 0, BUCKET_BYTES).await?;
         }
         let created = match self.admit_creation(&key.id) {
+            _ if self.coordinator.has_open_bucket(&bucket).await => Err(Error::BucketExists),
             Ok(()) => {
                 self.coordinator.create_bucket(&bucket, grouping_depth.unwrap_or(0), access).await
             }

@@ -165,7 +165,8 @@ pub enum Command {
     },
     /// Starts verifying every byte on every disk now
     Scrub,
-    /// Makes an access key, and shows its secret this once. It has no rights until granted some
+    /// Makes an access key, and shows its secret this once. It has no rights until granted some.
+    /// If a key of that name works already, nothing is changed
     CreateKey {
         /// Whose it is
         name: String,
