@@ -509,6 +509,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [After a crash of all, rounds left out peers that had opened, and a test could fail by chance](rounds-without-peers-that-have-opened.md) | fixed |
 | [The simulator fails a run in which tags were replaced before they were stored, and then lost within a limit](the-oracle-finds-no-version-for-tags.md) | fixed |
 | [The store's oracle knows no cause for damage when one fault takes a batch of moves and its echo](the-store-oracle-and-a-lost-batch-of-moves.md) | fixed |
+| [A test's probe of the page cache fills it](a-probe-of-the-page-cache-fills-it.md) | fixed |
 | [Three earlier fixes had no test](three-fixes-had-no-test.md) | fixed |
 | [`cairn verify` passes a wrong 416 and a wrong ETag](verify-passes-wrong-answers.md) | fixed |
 | [The simulator demands a feature level of which no trace is left](the-oracle-demands-a-level-that-nothing-remembers.md) | fixed |

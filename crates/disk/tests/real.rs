@@ -7,6 +7,7 @@ use std::fs::File;
 use std::io::IoSliceMut;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::ptr::null_mut;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -17,6 +18,7 @@ use cairn_disk::{
     open_with_flash,
 };
 use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
@@ -188,6 +190,19 @@ fn with_buffered_io(work: impl FnOnce() + Send) {
     with_failing([(libc::SYS_fcntl, vec![rule])], work);
 }
 
+/// A read that must not wait cannot tell: it starts to fetch the page, and may then find it there.
+#[expect(unsafe_code, reason = "`mincore` has no safe wrapper")]
+fn is_first_page_cached(file: &File) -> bool {
+    let mut state = 0;
+    // SAFETY: the mapping is new, is never read, and is one page long, for which `state` has room.
+    unsafe {
+        let page = mmap(null_mut(), 1, ProtFlags::READ, MapFlags::SHARED, file, 0).unwrap();
+        assert_eq!(libc::mincore(page, 1, &raw mut state), 0);
+        munmap(page, 1).unwrap();
+    }
+    state & 1 == 1
+}
+
 /// The store tells a bad sector from a failing drive by reading another place, and learns nothing if
 /// the page cache answers. Here a read fails because the file has been cut short.
 #[test]
@@ -201,22 +216,15 @@ fn a_read_that_fails_drops_the_cached_pages_of_a_buffered_file() {
             assert!(disk.description().contains("buffered"), "{disk:?}");
             let file = File::options().read(true).write(true).open(&path).unwrap();
             let scratch = Scratch { _folder, path, disk };
-            let is_cached = || {
-                let mut byte = [0];
-                match preadv2(&file, &mut [IoSliceMut::new(&mut byte)], 0, ReadWriteFlags::NOWAIT) {
-                    Ok(_) => Some(true),
-                    Err(Errno::AGAIN) => Some(false),
-                    Err(_) => None,
-                }
-            };
             file.set_len((SECTORS / 2 * SECTOR_BYTES) as u64).unwrap();
             scratch.run(write(0, 1)).unwrap();
             scratch.run(Command::Flush).unwrap();
-            if is_cached().is_none() {
+            let probe = preadv2(&file, &mut [IoSliceMut::new(&mut [0])], 0, ReadWriteFlags::NOWAIT);
+            if probe.is_err_and(|error| error != Errno::AGAIN) {
                 return eprintln!("not checked: this file system does not say what is cached");
             }
             scratch.run(read(SECTORS - 1)).unwrap_err();
-            assert_eq!(is_cached(), Some(false), "{interface:?}");
+            assert!(!is_first_page_cached(&file), "{interface:?}");
         });
     }
 }
