@@ -1,22 +1,23 @@
 //! The bytes of one version of an object, from whichever replica can supply them.
 
+mod source;
+
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::ops::Range;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cairn_disk::Priority;
 use cairn_map::Presence;
 use cairn_store::{Block, Key, Stat};
-use futures::future::{BoxFuture, MaybeDone};
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt, stream};
 use tokio::sync::oneshot;
 
+use self::source::{READ_AHEAD, Source};
 use crate::counters::Event;
 use crate::message::{Contents, Lease, LeaseId, Op, Refusal, Reply, Response, Window};
 use crate::policy::tuning::CACHED_BESIDE_FLASH_BYTES;
@@ -25,8 +26,6 @@ use crate::retry::{Retries, Verdict};
 use crate::route::{Route, Seat};
 use crate::{ByteRange, Config, Error, Instant, Node};
 
-/// How many windows are asked for before they are needed.
-const READ_AHEAD: usize = 2;
 /// The same from a disk that seeks, while memory is plentiful. It reads so many with one seek.
 const LONG_READ_AHEAD: usize = 9;
 /// Memory for bodies is plentiful while less than one part in so many is in use.
@@ -60,23 +59,6 @@ pub struct Body {
     share: Option<Share>,
     /// Some member's copy is damaged, so it may be that none has the next window whole.
     has_met_damage: bool,
-}
-
-/// A replica that has the object open.
-struct Source {
-    node: Arc<Node>,
-    route: Route,
-    seat: Seat,
-    lease: LeaseId,
-    flights: VecDeque<MaybeDone<BoxFuture<'static, Response>>>,
-    /// How many of those there may be.
-    most_flights: usize,
-    /// Its disk is known to seek.
-    seeks: bool,
-    /// What follows `flights`.
-    unasked: Range<u64>,
-    /// The lease is renewed until this is dropped.
-    renewal: Option<oneshot::Sender<()>>,
 }
 
 impl Body {
@@ -595,75 +577,4 @@ fn is_busy(answer: &Option<Response>) -> bool {
 
 fn is_damaged(answer: &Option<Response>) -> bool {
     matches!(answer, Some(Err(Refusal::Damaged)))
-}
-
-impl Source {
-    fn new(
-        node: &Arc<Node>,
-        route: Route,
-        seat: Seat,
-        lease: LeaseId,
-        unasked: Range<u64>,
-    ) -> Self {
-        Self {
-            node: node.clone(),
-            route,
-            seat,
-            lease,
-            flights: VecDeque::new(),
-            most_flights: READ_AHEAD,
-            seeks: false,
-            unasked,
-            renewal: None,
-        }
-    }
-
-    fn keep_renewing(&mut self) {
-        if self.renewal.is_none() {
-            self.renewal = Some(self.node.keep_renewing(&self.route, self.seat, self.lease));
-        }
-    }
-
-    /// The block that has the byte at `offset`.
-    async fn read_block(&mut self, offset: u64) -> Result<Window, Refusal> {
-        let range = offset..offset + 1;
-        let read = Op::Read { lease: self.lease, range: range.clone() };
-        match self.node.ask_once(&self.route, self.seat, read).await {
-            Ok(Reply::Window(window)) if window.covers(&range) => Ok(window),
-            // Nothing is learned about the block from a lease that is gone.
-            Ok(_) | Err(Refusal::Missing) => Err(Refusal::Unreachable),
-            Err(refusal) => Err(refusal),
-        }
-    }
-
-    fn read_ahead(&mut self, context: &mut Context<'_>) {
-        while self.flights.len() < self.most_flights && !self.unasked.is_empty() {
-            let range = self.node.config.first_window(&self.unasked);
-            self.unasked.start = range.end;
-            // A body is not polled while its client's socket is full.
-            let read =
-                self.node.ask_ahead(&self.route, self.seat, Op::Read { lease: self.lease, range });
-            self.flights.push_back(MaybeDone::Future(read));
-        }
-        for flight in &mut self.flights {
-            let _ = Pin::new(flight).poll(context);
-        }
-    }
-
-    fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Response> {
-        self.read_ahead(context);
-        let Some(first) = self.flights.front_mut() else {
-            return Poll::Ready(Err(Refusal::Missing));
-        };
-        let Some(response) = Pin::new(first).take_output() else { return Poll::Pending };
-        self.flights.pop_front();
-        self.read_ahead(context);
-        Poll::Ready(response)
-    }
-}
-
-impl Drop for Source {
-    fn drop(&mut self) {
-        self.node.release(&self.route, self.seat, self.lease);
-    }
 }
