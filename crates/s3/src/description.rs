@@ -129,6 +129,11 @@ impl ObjectDescription {
         !self.encryption.is_off()
     }
 
+    /// Whether only its client has its key.
+    pub fn is_under_a_customers_key(&self) -> bool {
+        self.encryption.envelope.is_some_and(|it| it.is_customers())
+    }
+
     /// Adds the cluster key that it needs, if any, so that another cluster can take it. False if
     /// `catalog` lacks that.
     pub fn carry_key_from(&mut self, catalog: &BTreeSet<CatalogEntry>) -> bool {

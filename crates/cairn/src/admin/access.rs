@@ -5,7 +5,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cairn_cluster::{Host, ProposeError, RightsError};
-use cairn_map::{AccessKey, BucketId, CatalogEntry, Grant, Map, PrefixRight, Refusal, Right};
+use cairn_map::{
+    AccessKey, BucketId, CatalogEntry, Change, Grant, Map, PrefixRight, Refusal, Right,
+};
 
 use super::api::{ALL_BUCKETS, KeyStatus, Secret};
 
@@ -74,6 +76,20 @@ pub fn right_on_prefixes(
         "a grant's prefixes may have {MAX_PREFIX_BYTES} bytes in all; for more, use temporary credentials"
     );
     Ok(Grant::Prefixes(bucket_id(map, bucket)?, PrefixRight { right, prefixes: prefixes.into() }))
+}
+
+/// A failure may leave the key in the registry with its secret untold, so none is tried that must fail.
+pub async fn create(host: &Host, key: &AccessKey) -> Result<()> {
+    let guard = host.restore_guard();
+    ensure!(
+        guard.learn_from_most_nodes().await.is_ok(),
+        "no key was made, as too few nodes answer; bring them back, and try again"
+    );
+    match guard.reshape(Change::PutAccessKey(key.clone())).await {
+        Ok(_) => Ok(()),
+        Err(refusal @ ProposeError::Refused(_)) => Err(refusal.into()),
+        Err(unsure) => Err(unsure).context(format!("if the key {} turns up, revoke it", key.id)),
+    }
 }
 
 /// A repeat succeeds too, once the revocation is as safe as after a first run that succeeded.

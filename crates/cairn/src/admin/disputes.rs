@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use axum::extract::State;
+use axum::http::StatusCode;
 use axum::routing::put;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use cairn_cluster::key::{self, Parsed};
 use cairn_cluster::{Coordinator, Error};
 use cairn_map::{DiskId, Map};
@@ -15,11 +16,15 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use super::api::NodeStatus;
+use super::token::{Deeds, Holder};
 use super::{Answer, Shared, unavailable};
+use crate::daemon::audit::Deed;
 use crate::daemon::{AdminCall, Daemon};
 
 /// A put takes a [`Search`], and gives a [`Page`].
 pub const PATH: &str = "/v1/disputes";
+/// The same for a search with no verdict, which a read-only token may make.
+pub const LOOK: &str = "/v1/disputes?look";
 
 const KEYS_AT_ONCE: usize = 8;
 
@@ -61,10 +66,35 @@ pub struct Disputed {
 
 /// These need the token.
 pub(super) fn routes() -> Router<Arc<Daemon>> {
-    let answer = async |State(daemon): Shared, Json(search)| -> Answer<_> {
-        page(&daemon, search).await.map(Json).map_err(unavailable)
-    };
     Router::new().route(PATH, put(answer))
+}
+
+async fn answer(
+    State(daemon): Shared,
+    holder: Option<Extension<Holder>>,
+    Json(search): Json<Search>,
+) -> Answer<(Deeds, Json<Page>)> {
+    let verb = search.verdict.map(|verdict| match verdict {
+        Verdict::Keep => "keep",
+        Verdict::Delete => "delete",
+    });
+    if verb.is_some() && holder.is_none() {
+        return Err((
+            StatusCode::FORBIDDEN,
+            "a request that only looks can have no verdict\n".into(),
+        ));
+    }
+    let page = page(&daemon, search).await.map_err(unavailable)?;
+    let deeds = page.found.iter().filter_map(|(it, failure)| {
+        Some(Deed {
+            verb: Some(format!("{}{}", verb?, failure.as_ref().map_or("", |_| " (failed)"))),
+            bucket: Some(it.bucket.clone()),
+            object: Some(it.key.clone()),
+            version_id: Some(it.version_id.clone()),
+            ..Deed::default()
+        })
+    });
+    Ok((Extension(deeds.collect()), Json(page)))
 }
 
 /// How many objects are disputed, by the word of the disk that has most in each partition.

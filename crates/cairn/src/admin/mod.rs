@@ -4,6 +4,7 @@
 mod access;
 pub mod adoption;
 pub mod api;
+mod browse;
 mod commands;
 mod console;
 pub mod disputes;
@@ -17,6 +18,7 @@ pub mod parting;
 mod plots;
 pub mod put_back;
 pub mod removed_buckets;
+mod restore;
 mod service;
 pub mod settings;
 mod sick_disks;
@@ -47,6 +49,8 @@ use self::api::{
     COMMANDS_PATH, Command, Done, JOBS_PATH, LOCATE_PATH, Location, NodeJobs, Nodes,
     SAFE_TO_STOP_PATH, STATUS_PATH, Status, StopVerdict, USAGE_PATH, UsageReport, VersionName,
 };
+use self::named_tokens::TokenStatus;
+use crate::daemon::audit::Deed;
 use crate::daemon::{AdminToken, CONTENT_TYPE, Daemon, Metrics};
 use crate::system;
 
@@ -81,6 +85,7 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: AdminToken, m
     let tickets = tickets::Tickets::new(&token);
     let guarded = Router::new()
         .route(STATUS_PATH, get(status))
+        .route(token::PATH, get(async |Extension(it): Extension<TokenStatus>| Json(it)))
         .route(JOBS_PATH, get(jobs))
         .route(USAGE_PATH, get(usage))
         .route(api::KEYS_PATH, get(keys))
@@ -96,7 +101,9 @@ pub async fn serve(listener: Listener, daemon: Arc<Daemon>, token: AdminToken, m
         .merge(disputes::routes())
         .merge(encryption::routes())
         .merge(targets::routes())
-        .merge(objects::routes(tickets.clone()))
+        .merge(browse::routes().layer(Extension(tickets.clone())))
+        .merge(objects::routes())
+        .merge(restore::routes())
         .fallback(async || (StatusCode::NOT_FOUND, "there is nothing at this path\n"))
         .layer(from_fn_with_state(guard.clone(), token::check));
     let all = Router::new()
@@ -207,9 +214,20 @@ async fn command(
     State(daemon): Shared,
     Extension(token::Holder(token)): Extension<token::Holder>,
     Json(given): Json<Value>,
-) -> Answer<Json<Done>> {
+) -> Answer<(token::Deeds, Answer<Json<Done>>)> {
     let malformed = |error| (StatusCode::UNPROCESSABLE_ENTITY, format!("{error}\n"));
     let command = parse_command(&given).map_err(malformed)?;
+    let first_of = |names: &[&str]| names.iter().find_map(|it| Some(given[it].as_str()?.into()));
+    let deed = Deed {
+        verb: first_of(&["command"]),
+        bucket: first_of(&["bucket"]),
+        object: first_of(&["id", "name", "node", "zone"]),
+        ..Deed::default()
+    };
+    Ok((Extension(vec![deed]), carry_out(daemon, &token, command).await))
+}
+
+async fn carry_out(daemon: Arc<Daemon>, token: &str, command: Command) -> Answer<Json<Done>> {
     daemon.host().map_err(unavailable)?;
     tracing::info!(?command, token, "an operator gave a command");
     // In a task of its own, so that a client that hangs up does not leave it half done.

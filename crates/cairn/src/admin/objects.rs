@@ -1,4 +1,4 @@
-//! Listing, uploading, downloading and deleting for the console's bucket browser.
+//! Uploading, downloading and deleting for the console's bucket browser.
 //!
 //! Objects are other people's bytes, and this port holds the admin token. So whatever an object
 //! says that it is, it leaves here as an opaque attachment.
@@ -11,33 +11,28 @@ use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, put};
-use axum::{Extension, Json, Router};
+use axum::{Extension, Router};
 use bytes::Bytes;
-use cairn_cluster::{Address, ByteRange, Coordinator, Error, ListQuery, ListedVersion, Sender};
+use cairn_cluster::{Address, ByteRange, Coordinator, Error, ObjectInfo, Sender};
 use cairn_map::{Bucket, Versioning};
 use cairn_s3::encryption::{Asked, Object, Writer};
 use futures::{Stream, StreamExt};
 use md5::{Digest, Md5};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tokio::time::timeout;
 
-use super::api::{ObjectName, VersionName};
+use super::api::ObjectName;
 use super::encryption::refused_by_s3;
 use super::tickets::{Ticket, Tickets};
+use super::token::{Deeds, Holder};
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
-
-const PAGE_ENTRIES: usize = 100;
+use crate::daemon::audit::Deed;
 
 /// These need the token.
-pub(super) fn routes(tickets: Tickets) -> Router<Arc<Daemon>> {
-    Router::new()
-        .route("/v1/objects", get(list))
-        .route("/v1/versions", get(versions))
-        .route("/v1/link", get(link))
-        .route("/v1/object", put(upload).delete(delete))
-        .layer(Extension(tickets))
+pub(super) fn routes() -> Router<Arc<Daemon>> {
+    Router::new().route("/v1/object", put(upload).delete(delete))
 }
 
 pub(super) fn download_route(tickets: Tickets) -> Router<Arc<Daemon>> {
@@ -45,50 +40,15 @@ pub(super) fn download_route(tickets: Tickets) -> Router<Arc<Daemon>> {
         if !tickets.admits(&ticket) {
             return Err((StatusCode::FORBIDDEN, "this link is wrong or has expired\n".into()));
         }
-        download(daemon, ticket).await
+        Ok::<_, (_, String)>((
+            ticket.by.clone().map(Holder).map(Extension),
+            download(daemon, ticket).await,
+        ))
     };
     Router::new().route("/download", get(download))
 }
 
-#[derive(Deserialize)]
-struct Folder {
-    bucket: String,
-    prefix: String,
-    after: Option<String>,
-}
-
-#[derive(Serialize)]
-struct Contents {
-    versioning: &'static str,
-    folders: Vec<String>,
-    objects: Vec<Listed>,
-    next: Option<String>,
-}
-
-#[derive(Serialize)]
-struct Listed {
-    key: String,
-    size_bytes: u64,
-    modified_ms: u64,
-    link: String,
-}
-
-#[derive(Serialize)]
-struct History {
-    versions: Vec<Version>,
-    next: Option<String>,
-}
-
-#[derive(Serialize)]
-struct Version {
-    version: String,
-    size_bytes: u64,
-    modified_ms: u64,
-    is_marker: bool,
-    is_latest: bool,
-}
-
-fn address<'a>(name: &'a str, version: Option<&str>) -> Answer<Address<'a>> {
+pub(super) fn address<'a>(name: &'a str, version: Option<&str>) -> Answer<Address<'a>> {
     Ok(Address { name, version_id: version.map(str::parse).transpose().map_err(refused)? })
 }
 
@@ -123,87 +83,6 @@ pub(super) fn refused(error: Error) -> (StatusCode, String) {
     (status, format!("{error}\n"))
 }
 
-async fn list(
-    State(daemon): Shared,
-    Query(folder): Query<Folder>,
-    Extension(tickets): Extension<Tickets>,
-) -> Answer<Json<Contents>> {
-    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = clients_bucket(coordinator, &folder.bucket).await?;
-    let (prefix, after, delimiter) = (folder.prefix, folder.after, Some("/".into()));
-    let query = ListQuery { prefix, after, delimiter, limit: PAGE_ENTRIES, possibly_stale: false };
-    let page = coordinator.registers.list(&bucket, &query).await.map_err(refused)?;
-    let objects = page.entries.into_iter().map(|(key, info)| Listed {
-        link: tickets.link(&bucket, key.as_str().into()),
-        size_bytes: info.content_bytes(),
-        modified_ms: info.attributes.modified_ms,
-        key,
-    });
-    let in_force = coordinator.bucket_in_force(bucket.id).await;
-    let versioning = match in_force.map(|it| it.settings.versioning) {
-        Ok(Versioning::Off) => "off",
-        Ok(Versioning::Enabled) => "enabled",
-        Ok(Versioning::Suspended) => "suspended",
-        // A lone survivor can still list.
-        Err(_) => "unknown",
-    };
-    Ok(Json(Contents {
-        versioning,
-        folders: page.prefixes,
-        objects: objects.collect(),
-        next: page.next,
-    }))
-}
-
-async fn versions(State(daemon): Shared, Query(name): Query<VersionName>) -> Answer<Json<History>> {
-    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = clients_bucket(coordinator, &name.bucket).await?;
-    let (listed, next) = versions_of(coordinator, &bucket, &name).await?;
-    let versions = listed.into_iter().map(|ListedVersion { info, is_latest }| Version {
-        version: info.version_id.to_string(),
-        size_bytes: info.content_bytes(),
-        modified_ms: info.attributes.modified_ms,
-        is_marker: info.is_marker(),
-        is_latest,
-    });
-    Ok(Json(History { versions: versions.collect(), next }))
-}
-
-/// Newest first, from after the version that is named. If there are more, it says where to go on.
-async fn versions_of(
-    coordinator: &Arc<Coordinator>,
-    bucket: &Bucket,
-    name: &VersionName,
-) -> Answer<(Vec<ListedVersion>, Option<String>)> {
-    let after_id = address(&name.key, name.version.as_deref())?.version_id;
-    let (prefix, after) = (name.key.clone(), after_id.map(|_| name.key.clone()));
-    let query = ListQuery { prefix, after, limit: PAGE_ENTRIES, ..ListQuery::default() };
-    let page =
-        coordinator.registers.list_versions(bucket, &query, after_id).await.map_err(refused)?;
-    let own = page.entries.into_iter().take_while(|(key, _)| *key == name.key);
-    let versions = Vec::from_iter(own.map(|(_, version)| version));
-    let last = versions.last().filter(|_| page.next.as_ref() == Some(&name.key));
-    let next = last.map(|it| it.marker().to_string());
-    Ok((versions, next))
-}
-
-/// A link to an object that exists.
-async fn link(
-    State(daemon): Shared,
-    Query(name): Query<VersionName>,
-    Extension(tickets): Extension<Tickets>,
-) -> Answer<Json<String>> {
-    let coordinator = daemon.host().map_err(unavailable)?.coordinator();
-    let bucket = clients_bucket(coordinator, &name.bucket).await?;
-    let address = address(&name.key, name.version.as_deref())?;
-    match coordinator.registers.get_ignoring_tags(&bucket, address, ByteRange::Nothing.into()).await
-    {
-        // It is there to be replaced, and the download will say why it cannot be read.
-        Ok(_) | Err(Error::Damaged) => Ok(Json(tickets.link(&bucket, address))),
-        Err(error) => Err(refused(error)),
-    }
-}
-
 #[derive(Deserialize)]
 struct Promise {
     /// Whether the operator was told that the delete can be undone.
@@ -215,12 +94,14 @@ async fn delete(
     State(daemon): Shared,
     Query(name): Query<ObjectName>,
     Query(promise): Query<Promise>,
-) -> Answer<()> {
+) -> Answer<Deeds> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = clients_bucket(coordinator, &name.bucket).await?;
     tracing::info!(?name, "an operator deletes an object");
     let delete = coordinator.delete(&bucket, &name.key);
-    write(coordinator, &bucket, promise.keep_versions, delete).await.map(drop)
+    let deletion = write(coordinator, &bucket, promise.keep_versions, delete).await?;
+    let added_marker = deletion.marker.map(|it| it.to_string());
+    Ok(Extension(vec![Deed { added_marker, ..Deed::default() }]))
 }
 
 /// Carries out a put or a delete. If it is to `keep_versions`, it acts only while versioning is enabled.
@@ -246,6 +127,16 @@ pub(super) async fn write<T>(
     }
 }
 
+pub(super) fn require_room(bucket: &Bucket) -> Answer<()> {
+    let why = "the bucket has reached its quota; delete objects, or raise it\n";
+    if bucket.has_reached_quota() { Err((StatusCode::FORBIDDEN, why.into())) } else { Ok(()) }
+}
+
+/// Tells the log which version was read or made.
+fn deed_on(info: &ObjectInfo) -> Deeds {
+    Extension(vec![Deed { version_id: Some(info.version_id.to_string()), ..Deed::default() }])
+}
+
 /// Gives `put` the rest of a request's body, and shows each piece to `digest`.
 pub(super) async fn receive(
     daemon: &Daemon,
@@ -254,10 +145,7 @@ pub(super) async fn receive(
     put: &mut Writer,
     mut digest: impl FnMut(&[u8]),
 ) -> Answer<()> {
-    if bucket.has_reached_quota() {
-        let why = "the bucket has reached its quota; delete objects, or raise it\n";
-        return Err((StatusCode::FORBIDDEN, why.into()));
-    }
+    require_room(bucket)?;
     while let Some(piece) = next_piece(daemon, &mut pieces).await? {
         digest(&piece);
         put.write(piece).await.map_err(refused)?;
@@ -279,7 +167,7 @@ async fn upload(
     Query(name): Query<ObjectName>,
     headers: HeaderMap,
     body: Body,
-) -> Answer<()> {
+) -> Answer<Deeds> {
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     let bucket = clients_bucket(coordinator, &name.bucket).await?;
     let size_bytes =
@@ -300,7 +188,7 @@ async fn upload(
         true => sealing.confine(put.commit_if(etag, metadata, &|present| present.is_none())).await,
         false => sealing.confine(put.commit(etag, metadata)).await,
     };
-    written.map(drop).map_err(refused)
+    written.map(|it| deed_on(&it)).map_err(refused)
 }
 
 async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
@@ -327,6 +215,8 @@ async fn download(State(daemon): Shared, ticket: Ticket) -> Answer<Response> {
         (header::CONTENT_LENGTH, object.info.content_bytes().to_string()),
         (header::CONTENT_DISPOSITION, format!("attachment; filename*=UTF-8''{file_name}")),
     ];
+    let deeds = deed_on(&object.info);
     let content = object.content(daemon.keys().map_err(unavailable)?, &Asked::Nothing).await;
-    Ok((headers, Body::from_stream(content.map_err(refused_by_s3)?.into_stream())).into_response())
+    Ok((deeds, headers, Body::from_stream(content.map_err(refused_by_s3)?.into_stream()))
+        .into_response())
 }

@@ -38,9 +38,7 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
         matches!(disk.state, DiskState::Draining | DiskState::GivenUp | DiskState::Lost)
     });
     let leaving: usize = leaving.map(|disk| disk.partitions).sum();
-    // A drained disk cannot be forgotten until it has handed over.
-    let drained = map.disks().filter(|disk| disk.draining && disk.presence == Presence::Up);
-    let to_hand_over: usize = drained.map(|disk| disk.leftover.len()).sum();
+    let to_hand_over: usize = nodes.iter().flat_map(|it| &it.disks).map(|it| it.to_hand_over).sum();
     let buckets_that_are = |kinds: &[Public]| {
         let found = map.buckets().filter(|it| kinds.contains(&cairn_s3::publicity(&map, it)));
         found.map(|it| it.name.clone()).collect()
@@ -48,21 +46,22 @@ pub async fn gather(daemon: &Daemon) -> Result<Status> {
     warnings.extend(super::settings::lost_policies_warning(&map));
     warnings.extend(super::hosts::warning(&map));
     warnings.extend(super::sick_disks::warnings(&nodes));
+    service::advise_forgetting(&nodes, &mut warnings);
     warnings.extend(service::room_warning(&nodes));
     warnings.extend(super::settings::lost_rules_warning(&map));
     warnings.extend(large_folder_warnings(&map, &nodes));
     let disputed = disputes::count(&nodes);
     let removed_buckets = removed_buckets::count(&nodes);
     warnings.extend(removed_buckets.iter().map(|it| it.warning()));
+    let mut outages = service::outages(&map, &nodes);
+    outages.extend(disputes::outage(disputed));
     Ok(Status {
-        outages: service::outages(&map, &nodes)
-            .into_iter()
-            .chain(disputes::outage(disputed))
-            .collect(),
+        outlook: service::outlook(daemon.host()?, &nodes, outages.is_empty()),
+        outages,
         disputed,
         removed_buckets,
         old_uploads: old_uploads(&nodes),
-        room: service::room(&nodes),
+        room: service::room(&nodes, map.moving().count()),
         to_move: leaving.max(map.moving().count()) + to_hand_over,
         epoch: map.epoch().0,
         ratified_epoch: map.ratified().0,
@@ -169,6 +168,7 @@ async fn node_status(
         problem: seen.problem,
         partitions: 0,
         to_catch_up: 0,
+        to_hand_over: 0,
         used_bytes: None,
         capacity_bytes: None,
         scrubbed_percent: None,
@@ -232,6 +232,12 @@ fn disk_status(map: &Map, disk: &Disk, seen: Option<LocalDisk>) -> DiskStatus {
         problem,
         partitions: disk.partitions.len(),
         to_catch_up: BTreeSet::from_iter(disk.unsynced.iter().chain(disk.behind.iter())).len(),
+        // It cannot be forgotten until it has.
+        to_hand_over: if disk.draining && disk.presence == Presence::Up {
+            disk.leftover.len()
+        } else {
+            0
+        },
         used_bytes,
         capacity_bytes,
         scrubbed_percent,

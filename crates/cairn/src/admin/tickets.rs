@@ -10,6 +10,7 @@ use cairn_map::Bucket;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Deserialize;
 
+use super::token::Holder;
 use crate::daemon::AdminToken;
 
 const TICKET_LIFE_S: u64 = 600;
@@ -24,14 +25,17 @@ pub struct Ticket {
     pub bucket_id: u64,
     pub key: String,
     pub version: Option<String>,
+    /// The name of the token that it was made for.
+    pub by: Option<String>,
     expires: u64,
     signature: String,
 }
 
 impl Ticket {
     fn signed(&self) -> Vec<u8> {
-        let Self { bucket, bucket_id, key, version, expires, signature: _ } = self;
-        let object = serde_json::json!(["download", bucket, bucket_id, key, expires]);
+        let Self { bucket, bucket_id, key, version, by, expires, signature: _ } = self;
+        let mut object = serde_json::json!(["download", bucket, bucket_id, key, expires]);
+        object.as_array_mut().expect("it is one").extend(by.clone().map(Into::into));
         let version = version.iter().map(|id| format!("@{id}"));
         String::from_iter([object.to_string()].into_iter().chain(version)).into()
     }
@@ -47,12 +51,13 @@ impl Tickets {
         hmac::Key::new(hmac::HMAC_SHA256, self.0.get().as_bytes())
     }
 
-    pub fn link(&self, bucket: &Bucket, address: cairn_cluster::Address) -> String {
+    pub fn link(&self, bucket: &Bucket, address: cairn_cluster::Address, by: &Holder) -> String {
         let ticket = Ticket {
             bucket: bucket.name.clone(),
             bucket_id: bucket.id.0,
             key: address.name.into(),
             version: address.version_id.map(|id| id.to_string()),
+            by: Some(by.0.clone()),
             expires: now_s() + TICKET_LIFE_S,
             signature: String::new(),
         };
@@ -62,8 +67,9 @@ impl Tickets {
         let version =
             String::from_iter(version.iter().map(|id| format!("&version={}", encode(id))));
         format!(
-            "/download?bucket={bucket}&bucket_id={bucket_id}&key={}{version}&expires={expires}&signature={signature}",
-            encode(key)
+            "/download?bucket={bucket}&bucket_id={bucket_id}&key={}{version}&by={}&expires={expires}&signature={signature}",
+            encode(key),
+            encode(&by.0)
         )
     }
 

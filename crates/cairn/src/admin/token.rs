@@ -22,8 +22,12 @@ use tokio::time::{sleep, timeout};
 
 use super::api::{JOBS_PATH, KEYS_PATH, LOCATE_PATH, SAFE_TO_STOP_PATH, STATUS_PATH, USAGE_PATH};
 use super::named_tokens::{self, TokenStatus};
-use super::{Answer, unavailable};
-use crate::daemon::{AdminToken, Daemon, audit};
+use super::{Answer, disputes, unavailable};
+use crate::daemon::audit::{self, Deed};
+use crate::daemon::{AdminToken, Daemon};
+
+/// A get gives the [`TokenStatus`] of its own token.
+pub const PATH: &str = "/v1/token";
 
 const ADVICE: &str = "send a token from `create-token`, or the contents of the node's \
     `admin_token_file`, as a bearer token\n";
@@ -35,7 +39,8 @@ const LONGEST_DELAY: Duration = Duration::from_secs(5);
 /// What the log calls the token of `admin_token_file`. No other can have that name.
 const NODES_OWN: &str = "(the nodes' own)";
 /// These change nothing, and show no secret, and no object but its name.
-const VIEWS: [(Method, &str); 10] = [
+const VIEWS: [(Method, &str); 11] = [
+    (Method::GET, PATH),
     (Method::GET, STATUS_PATH),
     (Method::GET, JOBS_PATH),
     (Method::GET, USAGE_PATH),
@@ -48,9 +53,12 @@ const VIEWS: [(Method, &str); 10] = [
     (Method::PUT, super::traffic::PATH),
 ];
 
-/// The name of a request's token. It goes in the extensions.
+/// The name of a request's token. Only a request that may do more than look has it in its extensions.
 #[derive(Clone)]
 pub struct Holder(pub String);
+
+/// In the extensions of an answer, it makes a line of the log for each deed.
+pub type Deeds = Extension<Vec<Deed>>;
 
 pub struct Guard {
     expected: AdminToken,
@@ -122,10 +130,13 @@ impl Guard {
         &self,
         request: (&Method, &Uri),
         sender: (&Connection, Option<&str>),
-        status: StatusCode,
+        answer: &Response,
     ) {
-        if let Some(log) = self.daemon.access_log.get() {
-            log.write(&audit::of_admin(request, (sender.0.peer_address(), sender.1), status));
+        let Some(log) = self.daemon.access_log.get() else { return };
+        let (sender, plain) = ((sender.0.peer_address(), sender.1), [Deed::default()]);
+        let deeds = answer.extensions().get::<Vec<Deed>>().filter(|it| !it.is_empty());
+        for deed in deeds.map_or(&plain[..], Vec::as_slice) {
+            log.write(&audit::of_admin(request, sender, answer.status(), deed));
         }
     }
 }
@@ -143,7 +154,10 @@ pub async fn check(
     };
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
-    if VIEWS.iter().any(|view| view.0 == method && view.1 == route) {
+    if VIEWS.iter().any(|view| view.0 == method && view.1 == route)
+        || uri.path_and_query().is_some_and(|it| it == disputes::LOOK)
+    {
+        request.extensions_mut().insert(token);
         return next.run(request).await;
     }
     request.extensions_mut().insert(Holder(token.name.clone()));
@@ -151,11 +165,11 @@ pub async fn check(
         Ok(()) => next.run(request).await,
         Err(refusal) => refusal.into_response(),
     };
-    guard.log((&method, &uri), (&connection, Some(&token.name)), response.status());
+    guard.log((&method, &uri), (&connection, Some(&token.name)), &response);
     response
 }
 
-/// Logs the use of a console's link, which has no token.
+/// Logs the use of a console's link. It has no token, so its answer says for whose it was made.
 pub async fn log_download(
     State(guard): State<Arc<Guard>>,
     Extension(connection): Extension<Arc<Connection>>,
@@ -164,6 +178,7 @@ pub async fn log_download(
 ) -> Response {
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let response = next.run(request).await;
-    guard.log((&method, &uri), (&connection, None), response.status());
+    let holder = response.extensions().get::<Holder>().map(|it| it.0.as_str());
+    guard.log((&method, &uri), (&connection, holder), &response);
     response
 }

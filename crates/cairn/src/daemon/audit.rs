@@ -40,25 +40,44 @@ fn of_expiry(map: &Map, expired: &Expired) -> Record {
     }
 }
 
+/// One thing that a request to the admin port has done or tried, as far as its address does not say.
+#[derive(Clone, Default)]
+pub struct Deed {
+    /// Such as the name of a command.
+    pub verb: Option<String>,
+    pub bucket: Option<String>,
+    /// An object's key, or else the access key, node or other thing that a command names.
+    pub object: Option<String>,
+    pub version_id: Option<String>,
+    /// The version of the same object that a restore has copied.
+    pub source_version_id: Option<String>,
+    pub added_marker: Option<String>,
+}
+
 /// A request to the admin port. Of its query, only what names an object is kept.
 pub fn of_admin(
     (method, uri): (&Method, &Uri),
     (client, token): (IpAddr, Option<&str>),
     status: StatusCode,
+    deed: &Deed,
 ) -> Record {
     let cut = |text: &str| text[..text.floor_char_boundary(MAX_WORD_BYTES)].to_owned();
     let parameter = |wanted| {
         let mut all = form_urlencoded::parse(uri.query()?.as_bytes());
         all.find(|(name, _)| name == wanted).map(|(_, value)| cut(&value))
     };
+    let told = |known: &Option<String>, name| known.as_deref().map(cut).or_else(|| parameter(name));
+    let verb = String::from_iter(deed.verb.iter().map(|it| format!(" {it}")));
     Record {
         client: Some(client),
         admin_token: token.map(String::from),
         method: cut(method.as_str()),
-        bucket: parameter("bucket").unwrap_or_default(),
-        object: parameter("key").unwrap_or_default(),
-        version_id: parameter("version"),
+        bucket: told(&deed.bucket, "bucket").unwrap_or_default(),
+        object: told(&deed.object, "key").unwrap_or_default(),
+        version_id: told(&deed.version_id, "version"),
+        source_version_id: deed.source_version_id.clone(),
+        added_marker: deed.added_marker.clone(),
         status: status.as_u16(),
-        ..record(format!("Admin {}", cut(uri.path())))
+        ..record(format!("Admin {}{verb}", cut(uri.path())))
     }
 }

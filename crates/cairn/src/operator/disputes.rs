@@ -7,7 +7,7 @@ use cairn_store::Key;
 
 use super::{AdminArgs, AdminClient, confirm};
 use crate::admin::api::{DiskState, Status};
-use crate::admin::disputes::{Disputed, PATH, Page, Search, Verdict};
+use crate::admin::disputes::{Disputed, LOOK, PATH, Page, Search, Verdict};
 
 #[derive(clap::Args)]
 pub struct Selection {
@@ -50,13 +50,14 @@ impl Selection {
     ) -> Result<()> {
         // Each of an object's disks names it, so the last word on it counts.
         let mut outcomes = BTreeMap::new();
+        let path = if verdict.is_some() { PATH } else { LOOK };
         let disks = status.nodes.iter().flat_map(|it| &it.disks);
         for disk in disks.filter(|it| it.used_bytes.is_some()).filter_map(|it| it.id) {
             let mut next = Some(Key::new());
             while let Some(start) = next {
                 let search = Search { disk, start, only: self.only.clone(), verdict };
                 let page: Page =
-                    client.put(PATH, &search).with_context(|| format!("stopped at disk {disk}"))?;
+                    client.put(path, &search).with_context(|| format!("stopped at disk {disk}"))?;
                 outcomes.extend(page.found);
                 next = page.next;
             }

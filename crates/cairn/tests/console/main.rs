@@ -1,4 +1,4 @@
-//! The console in a real browser. The steps are in `browse.py` and `operate.py`.
+//! The console in a real browser. The steps are in the Python files beside this one.
 //!
 //! Set `CAIRN_SCREENSHOTS` to a folder to keep pictures of it.
 
@@ -19,15 +19,19 @@ fn run(script: &str, cluster: &Cluster, arguments: &[&str]) {
     succeeded(python.arg(cluster.manifest_path()).args(arguments).output().unwrap()).unwrap();
 }
 
-/// Takes `steps` in four nodes of one disk, with a public bucket and one that keeps versions.
 fn operate(steps: &[&str]) -> Cluster {
+    take("operate.py", steps)
+}
+
+/// Takes `steps` in four nodes of one disk, with a public bucket and one that keeps versions.
+fn take(script: &str, steps: &[&str]) -> Cluster {
     let cluster = Cluster::dev(&["--nodes", "4", "--disks", "1"]);
     let (open, kept) = (cluster.s3(0, "open"), cluster.s3(0, "kept"));
     open.create_public_bucket().unwrap();
     kept.create_bucket().unwrap();
     let enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
     kept.configure("versioning", enabled).unwrap();
-    run("operate.py", &cluster, steps);
+    run(script, &cluster, steps);
     cluster
 }
 
@@ -40,6 +44,49 @@ fn buckets_keys_and_objects_are_managed_from_the_console() {
         "look_at_versions",
         "see_usage_and_a_quota",
     ]);
+}
+
+#[test]
+fn deleted_objects_are_shown_and_a_version_is_restored_in_one_action() {
+    take(
+        "undo.py",
+        &["restore_what_was_deleted", "undo_an_overwrite", "page_through_deleted_objects"],
+    );
+}
+
+#[test]
+fn keys_are_changed_and_revoked_but_not_with_a_read_only_token() {
+    take("access.py", &["change_and_revoke_a_key", "sign_out", "look_with_a_read_only_token"]);
+}
+
+#[test]
+fn no_key_is_made_whose_secret_cannot_be_shown() {
+    take("access.py", &["make_a_key_with_two_nodes_dead"]);
+}
+
+#[test]
+fn the_pages_are_legible_and_say_where_they_are() {
+    take(
+        "looks.py",
+        &[
+            "read_in_light_and_dark",
+            "see_long_names",
+            "open_a_bucket_that_is_not_there",
+            "leave_during_an_upload",
+            "double_click_above_a_delete_button",
+        ],
+    );
+}
+
+#[test]
+fn a_drained_node_is_to_be_forgotten_even_if_one_of_its_disks_has_failed() {
+    let steps = ["drain_a_node_with_a_failed_disk", "stop_it_before_it_is_forgotten"];
+    run("drain.py", &Cluster::dev(&["--nodes", "4", "--disks", "2"]), &steps);
+}
+
+#[test]
+fn a_drain_that_is_stuck_and_a_node_that_is_dead_are_explained() {
+    take("drain.py", &["watch_a_drain_that_is_stuck", "read_what_a_death_means"]);
 }
 
 #[test]

@@ -1,60 +1,11 @@
-"""Runs a cluster from the console. Arguments: cluster.json, and the steps to take."""
+"""Runs a cluster from the console."""
 
-import json
 import os
 import re
-import shutil
 import signal
-import sys
-from pathlib import Path
 
-from playwright.sync_api import expect, sync_playwright
-
-manifest = json.loads(Path(sys.argv[1]).read_text())
-origin = manifest["nodes"][0]["admin"]
-headers = {"authorization": f"Bearer {manifest['admin_token']}"}
-expect.set_options(timeout=120_000)
-
-
-def signal_node(nth, which):
-    os.kill(int(Path(manifest["nodes"][nth]["pid_file"]).read_text()), which)
-
-
-def put(page, bucket, key, data, **more):
-    return page.request.put(f"{origin}/v1/object", params={"bucket": bucket, "key": key}, headers=headers | more, data=data)
-
-
-def status(page):
-    return page.request.get(f"{origin}/v1/status", headers=headers).json()
-
-
-def choose(page, choice):
-    page.locator("dialog").get_by_role("button", name=choice, exact=True).click()
-
-
-def upload(page, **files):
-    page.set_input_files("#upload input", [{"name": name, "mimeType": "text/plain", "buffer": data} for name, data in files.items()])
-
-
-def downloaded(page, locator):
-    with page.expect_download() as download:
-        locator.click()
-    return Path(download.value.path()).read_bytes()
-
-
-def card(page, name):
-    return page.locator("#entries > div", has_text=name)
-
-
-def sign_in(page):
-    page.goto(origin)
-    page.fill("#token", f"\u201c{manifest['admin_token']}\u201d")
-    page.click("#login button")
-    expect(page.locator("#login-hint")).to_contain_text("Wrong token")
-    page.reload()
-    page.fill("#token", manifest["admin_token"])
-    page.click("#login button")
-    expect(page.locator("#verdict")).to_contain_text("Your data is safe")
+from playwright.sync_api import expect
+from support import card, choose, downloaded, headers, manifest, origin, put, set_versioning, signal_node, status, take_steps, upload
 
 
 def make_a_bucket_and_a_key(page):
@@ -82,7 +33,7 @@ def make_a_bucket_and_a_key(page):
     expect(page.get_by_label("Secret")).to_have_value(re.compile(r"^\w{40}$"))
     key_id = page.get_by_label("Id", exact=True).input_value()
     choose(page, "Close")
-    expect(page.locator("#keys tr", has_text=key_id).locator("td")).to_have_text(["<b>post</b>", key_id, "write on letters"])
+    expect(page.locator("#keys tr", has_text=key_id).locator("td")).to_have_text(["<b>post</b>", key_id, "write on letters", "ChangeRevoke"])
 
 
 def upload_over_a_name(page):
@@ -144,7 +95,7 @@ def look_at_versions(page):
     rows = page.locator("dialog tr")
     expect(rows).to_have_count(103)
     expect(rows.filter(has_text="current")).to_have_count(1)
-    assert [downloaded(page, row.locator("button")) for row in (rows.first, rows.last)] == [b"102", b"0"]
+    assert [downloaded(page, row.get_by_text("Download")) for row in (rows.first, rows.last)] == [b"102", b"0"]
     newest, oldest = (row.get_attribute("title") for row in (rows.first, rows.last))
     link = page.request.get(f"{origin}/v1/link", params={"bucket": "kept", "key": "draft", "version": newest}, headers=headers).json()
     assert page.request.get(origin + re.sub("version=[^&]*", f"version={oldest}", link)).status == 403
@@ -180,17 +131,13 @@ def double_click_on_replace(page):
 
 
 def delete_after_versioning_was_suspended(page):
-    def set_versioning(state):
-        body = f"<VersioningConfiguration><Status>{state}</Status></VersioningConfiguration>"
-        assert page.request.put(os.environ["CAIRN_VERSIONING_URL"], data=body).ok
-
-    set_versioning("Suspended")
+    set_versioning(page, "Suspended")
     assert put(page, "kept", "only", b"the only version").ok
-    set_versioning("Enabled")
+    set_versioning(page, "Enabled")
     page.goto(f"{origin}/#buckets?bucket=kept")
     card(page, "only").get_by_text("Delete").click()
     expect(page.locator("dialog")).to_contain_text("Its versions are kept")
-    set_versioning("Suspended")
+    set_versioning(page, "Suspended")
     with page.expect_response(lambda it: it.request.method == "DELETE") as answer:
         choose(page, "Delete")
     assert answer.value.status == 412
@@ -201,7 +148,7 @@ def delete_after_versioning_was_suspended(page):
     card(page, "only").get_by_text("Delete").click()
     expect(page.locator("dialog")).to_contain_text("cannot be undone")
     choose(page, "Cancel")
-    set_versioning("Enabled")
+    set_versioning(page, "Enabled")
     card(page, "only").get_by_text("Delete").click()
     choose(page, "Delete")
     expect(page.locator("#entries")).to_contain_text("There is nothing here")
@@ -285,7 +232,7 @@ def close_new_key_while_the_node_hangs(page):
     expect(page.get_by_label("Secret")).to_have_value(re.compile(r"^\w{40}$"))
     choose(page, "Close")
     page.unroute_all()
-    expect(page.locator("#keys")).to_contain_text("cairn admin revoke-key")
+    expect(page.locator("#keys")).to_contain_text(re.compile(r"late\w+noneChangeRevoke"))
 
 
 def sign_in_while_the_node_hangs(page):
@@ -342,7 +289,8 @@ def count_deleted_objects(page):
     bucket = page.locator("#entries a", has_text="kept")
     expect(bucket).to_contain_text("1 object, 3 B (with any old versions and parts)")
     bucket.click()
-    expect(page.locator("#entries")).to_contain_text("brings its object back")
+    page.locator("#entries").get_by_text("Show deleted objects").click()
+    expect(card(page, "gone")).to_contain_text("Restore")
 
 
 def use_the_keyboard(page):
@@ -415,17 +363,8 @@ def see_disks_catch_up(page):
     for disk in seen["nodes"][3]["disks"]:
         disk["state"] = "catching-up"
     page.route("**/v1/status?*", lambda route: route.fulfill(json=seen | {"to_move": 0}))
-    expect(page.locator("#rebuild")).to_contain_text(re.compile(r"[1-9]\d* partitions to go"))
+    expect(page.locator("#rebuild")).to_contain_text(re.compile(r"[1-9]\d* partitions? to go"))
     expect(page.locator("#nodes details", has_text="n4")).to_contain_text(re.compile(r"partitions, [1-9]\d* to go"))
 
 
-with sync_playwright() as playwright:
-    page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
-    page.context.set_default_timeout(120_000)
-    surprises = []
-    page.on("pageerror", surprises.append)
-    for step in ["sign_in", *sys.argv[2:]]:
-        globals()[step](page)
-        if folder := os.environ.get("CAIRN_SCREENSHOTS"):
-            page.screenshot(path=f"{folder}/{step}.png")
-    assert not surprises, surprises
+take_steps(globals())

@@ -207,6 +207,13 @@ class Sending(SiteTest):
         self.until_there("key", [b"1", b"2", None, b"3"])
         self.assertIn("1 equal, 3 outlived, 0 failed", self.compare())
 
+    def test_a_marker_that_a_probe_has_left_is_no_difference(self):
+        self.replicate()
+        self.put("key", b"1")
+        self.until_there("key", [b"1"])
+        self.new.delete_object(**self.to(".cairn-probe-5f0c9b7e"))
+        self.assertIn("1 equal, 0 failed", self.compare())
+
     def test_a_rule_can_leave_out_names_and_markers(self):
         self.replicate(Filter={"Prefix": "in/"}, DeleteMarkerReplication={"Status": "Disabled"})
         for key in "out", "in/key":

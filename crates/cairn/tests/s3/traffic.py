@@ -107,9 +107,23 @@ class Tokens(WithALog):
                 allowed |= {(method, path[4:])} if answer.status != 403 else set()
                 for secret in b"private words", CLUSTER["secret_key"].encode(), b"signature=":
                     self.assertNotIn(secret, answer.body)
-        views = "status", "jobs", "usage", "keys", "locate", "safe-to-stop", "time", "vitals", "nodes/{name}/extents"
+        views = "token", "status", "jobs", "usage", "keys", "locate", "safe-to-stop", "time", "vitals", "nodes/{name}/extents"
         self.assertEqual(allowed, {("GET", it) for it in views} | {("PUT", "watch")})
         self.assert_holds("key", b"private words")
+
+    def test_a_read_only_token_lists_disputes_and_settles_none(self):
+        token = self.token("watcher", read_only=True)
+        (FOLDER / "watcher.json").touch(mode=0o600)
+        (FOLDER / "watcher.json").write_text(json.dumps(CLUSTER | {"admin_token": token.removeprefix("Bearer ")}))
+
+        def admin(*words):
+            done = subprocess.run([os.environ["CAIRN"], "admin", "--cluster", FOLDER / "watcher.json", *words], capture_output=True, text=True, check=False)
+            return done.stdout + done.stderr
+
+        self.assertEqual(admin("disputes"), "Disputed: 0.\n")
+        self.assertIn("is read-only", admin("settle-disputes", "delete", "--yes"))
+        search = {"disk": 1, "start": [], "only": None, "verdict": "delete"}
+        self.assertEqual(ask_admin("PUT", "/v1/disputes?look", token, search).status, 403)
 
     def test_a_full_token_is_logged_and_ends_on_every_node_when_it_is_revoked(self):
         token = self.token("ann@example.test")

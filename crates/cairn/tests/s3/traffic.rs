@@ -21,7 +21,12 @@ fn the_access_log_says_who_read_or_deleted_any_version() {
 
 #[test]
 fn a_named_token_does_only_what_it_may_and_only_until_it_is_revoked() {
-    run("traffic.Tokens", &cluster(&["--disks", "1", "--set", "access_log_dir=access"]));
+    run_with_cairn("traffic.Tokens", &cluster(&["--disks", "1", "--set", "access_log_dir=access"]));
+}
+
+#[test]
+fn a_version_that_the_console_restores_is_whole_and_logged() {
+    run("console_restore.Restore", &cluster(&["--disks", "1", "--set", "access_log_dir=access"]));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use hyper::Method;
 
 use super::plan::{Found, Wanted, idle_markers, plan};
-use super::{origin_of, rank_in};
+use super::{PROBE_KEY, origin_of, rank_in};
 use crate::copy::Transfer;
 use crate::error::{Error, Result};
 use crate::headers::NULL;
@@ -18,6 +18,8 @@ impl Transfer {
         [originals, copies]: [&[Listed]; 2],
         skips_markers: bool,
     ) -> Result<Vec<(String, Outcome)>> {
+        // A probe that was cut short leaves markers, which hide nothing.
+        let skips_markers = skips_markers || (key == PROBE_KEY && originals.is_empty());
         let counts = |it: &&Listed| !(it.is_marker && skips_markers);
         let [originals, copies] =
             [originals, copies].map(|it| Vec::from_iter(it.iter().filter(counts)));

@@ -225,23 +225,24 @@ impl<S: Source> Sites for Key<'_, S> {
     }
 }
 
+const PROBE_KEY: &str = ".cairn-probe-5f0c9b7e";
+
 /// A store that is no Cairn is tried with two, on a key that nobody has. All nodes use the same one, so
 /// each removes what an attempt that was cut short has left.
 async fn makes_idle_markers(bucket: &Bucket) -> Result<bool> {
-    const KEY: &str = ".cairn-probe-5f0c9b7e";
     // Only Cairn knows this parameter, and so refuses this value.
-    let list = Request::new(Method::GET, "").query("versions", "").query("prefix", KEY);
+    let list = Request::new(Method::GET, "").query("versions", "").query("prefix", PROBE_KEY);
     match bucket.document(list.query("x-exact-key", "unknown")).await {
         Err(error) if error.has_code("InvalidArgument") => return Ok(true),
         listed => drop(listed?),
     }
     let mut ids = BTreeSet::new();
     for _ in 0..2 {
-        let answer = bucket.send(Request::new(Method::DELETE, KEY)).await?;
+        let answer = bucket.send(Request::new(Method::DELETE, PROBE_KEY)).await?;
         ids.extend(Some(version_id(answer.headers())).filter(|it| it != NULL));
     }
-    for marker in Listing::of_one(bucket, KEY).await?.iter().filter(|it| it.is_marker) {
-        bucket.send(Request::new(Method::DELETE, KEY).version(Some(&marker.id))).await?;
+    for marker in Listing::of_one(bucket, PROBE_KEY).await?.iter().filter(|it| it.is_marker) {
+        bucket.send(Request::new(Method::DELETE, PROBE_KEY).version(Some(&marker.id))).await?;
     }
     Ok(ids.len() == 2)
 }

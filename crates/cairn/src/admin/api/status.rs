@@ -25,6 +25,9 @@ pub struct Status {
     /// Why some requests fail now; empty if none need.
     #[serde(default)]
     pub outages: Vec<String>,
+    /// What disks that are away mean for requests, if those are still served, and when they are rebuilt.
+    #[serde(default)]
+    pub outlook: Vec<String>,
     /// Of the disks that can be given new objects.
     #[serde(default)]
     pub room: Room,
@@ -168,6 +171,9 @@ pub struct DiskStatus {
     /// In how many of those it has yet to catch up.
     #[serde(default)]
     pub to_catch_up: usize,
+    /// How many a draining disk has left, and has yet to hand over.
+    #[serde(default)]
+    pub to_hand_over: usize,
     /// What counts against its capacity, the index included; `None` unless it serves.
     pub used_bytes: Option<u64>,
     /// What it can hold; `None` unless it serves.

@@ -2,6 +2,8 @@
 
 export const find = (selector) => document.querySelector(selector);
 
+export const session = { isReadOnly: false };
+
 export function element(tag, properties, ...children) {
   const made = Object.assign(document.createElement(tag), properties);
   made.append(...children);
@@ -65,6 +67,8 @@ export function duration(seconds) {
   if (seconds < 120) return `${seconds.toFixed(0)} s`;
   return seconds < 7200 ? `${(seconds / 60).toFixed(0)} min` : `${(seconds / 3600).toFixed(1)} h`;
 }
+
+export const counted = (count, noun) => `${count.toLocaleString()} ${noun}${count === 1 ? "" : "s"}`;
 
 export const sum = (numbers) => numbers.reduce((total, number) => total + (number ?? 0), 0);
 

@@ -15,7 +15,6 @@ export async function ask(contents, choices, act = () => {}) {
   const buttons = choices.map((value) => element("button", { value }, value));
   const close = element("button", { type: "button", onclick: () => dialog.close() }, choices.length ? "Cancel" : "Close");
   const actions = element("p", { className: "actions" }, ...buttons, close);
-  actions.addEventListener("click", ignoreRepeats, { capture: true });
   const form = element("form", {}, ...contents, complaint, actions);
   const dialog = element("dialog", { className: "card" }, form);
   // Enter must not destroy anything.
@@ -49,15 +48,25 @@ export async function ask(contents, choices, act = () => {}) {
   return answer;
 }
 
-/** The second half of a double click answers nothing, however slow it is. */
-function ignoreRepeats(event) {
-  if (event.detail < 2) return;
-  event.preventDefault();
-  event.stopPropagation();
-}
+// The second half of a double click does nothing, however slow it is. The first may have put
+// something else under the pointer.
+addEventListener(
+  "click",
+  (event) => {
+    if (event.detail < 2 || !event.target.closest("button, a")) return;
+    event.preventDefault();
+    event.stopPropagation();
+  },
+  { capture: true },
+);
 
 export const paragraph = (...children) => element("p", {}, ...children);
 
 export const field = (label, input) => paragraph(element("label", {}, label, " ", input));
 
 export const action = (label, onclick) => element("button", { type: "button", className: "small", onclick }, label);
+
+/** An action that changes something, which a read-only token is not offered. */
+export const change = (label, onclick) => Object.assign(action(label, onclick), { className: "small changes" });
+
+export const select = (options) => element("select", {}, ...options.map(([value, text]) => element("option", { value }, text ?? value)));

@@ -1,7 +1,7 @@
 // The nodes, and a picture of each disk's extents.
 
-import { bytes, call, colour, command, easel, element, find, sum, update } from "/common.js";
-import { action, ask, paragraph } from "/dialog.js";
+import { bytes, call, colour, command, counted, easel, element, find, sum, update } from "/common.js";
+import { ask, change, paragraph } from "/dialog.js";
 
 /** In a larger cluster, a node's disks are shown when it is clicked or in trouble. */
 const OPEN_NODES = 12;
@@ -34,7 +34,8 @@ async function card(node, nth) {
     const name = element("span", { title: disk.path }, number, disk.path.split("/").pop(), " ", state);
     const fill = serves ? `${bytes(disk.used_bytes)} of ${bytes(disk.capacity_bytes)}, ` : "";
     const behind = disk.state === "catching-up" ? `, ${disk.to_catch_up} to go` : "";
-    const facts = element("span", { className: "quiet" }, `${fill}${disk.partitions} partitions${behind}`);
+    const handing = disk.to_hand_over ? `, ${disk.to_hand_over} to hand over` : "";
+    const facts = element("span", { className: "quiet" }, `${fill}${counted(disk.partitions, "partition")}${behind}${handing}`);
     const problem = element("p", { className: "quiet" }, disk.problem ?? "");
     return element("div", {}, element("p", { className: "bar" }, name, facts), canvas, problem, drainButton(node, [disk], disk.id));
   });
@@ -45,9 +46,10 @@ async function card(node, nth) {
     element("strong", {}, node.name),
     element("span", { className: "bad" }, node.answers ? "" : " does not answer"),
     element("span", { className: "warn" }, node.maintenance_until ? " in maintenance" : ""),
-    element("span", { className: "warn" }, drainProgress(node.disks)),
+    element("span", { className: "warn" }, drainProgress(node)),
     element("span", { className: "quiet" }, ` ${[node.zone, node.address, held(node.disks)].filter(Boolean).join(" · ")} `),
     drainButton(node, node.disks),
+    forgetButton(node),
   );
   const details = element("details", { className: "card", open }, summary, element("div", { className: "disks" }, ...disks));
   return { details, pictures };
@@ -59,21 +61,37 @@ function held(disks) {
   return used ? `at least ${bytes(used)}` : "size unknown";
 }
 
-function drainProgress(disks) {
-  const draining = disks.filter((disk) => disk.state === "draining");
-  const left = sum(draining.map((disk) => disk.partitions));
-  if (draining.length) return left ? ` draining, ${left} partitions to go` : " draining, and handing over its keys";
-  return disks.length && disks.every((disk) => disk.state === "drained") ? " drained" : "";
+const has = (disks, ...states) => disks.some((disk) => states.includes(disk.state));
+
+/** Counted as the rebuild's card counts. A disk that has failed holds up the drain only until it is rebuilt. */
+const toGo = (disks) => sum(disks.map((disk) => disk.partitions + disk.to_hand_over));
+
+const isDrained = (disks) => has(disks, "drained") && !has(disks, "up", "catching-up", "draining") && toGo(disks) === 0;
+
+function drainProgress({ disks, answers }) {
+  if (isDrained(disks)) return answers ? " drained: forget it, and then stop it" : ", and is drained: forget it";
+  const isLeaving = has(disks, "drained", "draining") && !has(disks, "up", "catching-up");
+  const leaving = isLeaving ? disks : disks.filter((disk) => disk.state === "draining");
+  return leaving.length ? ` draining, ${counted(toGo(leaving), "partition")} to go` : "";
+}
+
+function forgetButton({ name, disks }) {
+  const question = `Take ${name} out of the cluster? Stop it afterwards. It joins anew if it is started again.`;
+  const forget = async () => {
+    let done;
+    await ask([paragraph(question)], ["Forget"], async () => (done = await command("forget", { node: name })));
+    if (done) await ask([paragraph(done.message)], []);
+  };
+  return isDrained(disks) ? change("Forget", forget) : "";
 }
 
 /** For one of a node's disks, or with no `number` for all. */
 function drainButton(node, disks, number) {
-  const has = (...states) => disks.some((disk) => states.includes(disk.state));
   const target = { node: node.name, disk: number?.toString() };
   const what = number === undefined ? `the disks of ${node.name}` : `disk ${number} on ${node.name}`;
-  const offer = (label, name, question) => action(label, () => ask([paragraph(question)], [label], () => command(name, target)));
-  if (has("up", "catching-up")) return offer("Drain", "drain", `Move everything off ${what}? Three copies are kept all the while.`);
-  return has("draining", "drained") ? offer("Undrain", "undrain", `Let ${what} fill again?`) : "";
+  const offer = (label, name, question) => change(label, () => ask([paragraph(question)], [label], () => command(name, target)));
+  if (has(disks, "up", "catching-up")) return offer("Drain", "drain", `Move everything off ${what}? Three copies are kept all the while.`);
+  return has(disks, "draining", "drained") ? offer("Undrain", "undrain", `Let ${what} fill again?`) : "";
 }
 
 /** Each cell is a few extents, filled from the bottom. */

@@ -7,17 +7,23 @@ use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 16] = [
     ("/", "text/html; charset=utf-8", include_str!("index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("console.css")),
     ("/main.js", SCRIPT, include_str!("main.js")),
     ("/common.js", SCRIPT, include_str!("common.js")),
+    ("/verdict.js", SCRIPT, include_str!("verdict.js")),
+    ("/summary.js", SCRIPT, include_str!("summary.js")),
     ("/disks.js", SCRIPT, include_str!("disks.js")),
     ("/plots.js", SCRIPT, include_str!("plots.js")),
     ("/dialog.js", SCRIPT, include_str!("dialog.js")),
     ("/keys.js", SCRIPT, include_str!("keys.js")),
     ("/uploads.js", SCRIPT, include_str!("uploads.js")),
     ("/buckets.js", SCRIPT, include_str!("buckets.js")),
+    ("/place.js", SCRIPT, include_str!("place.js")),
+    ("/folder.js", SCRIPT, include_str!("folder.js")),
+    ("/versions.js", SCRIPT, include_str!("versions.js")),
+    ("/downloads.js", SCRIPT, include_str!("downloads.js")),
 ];
 
 /// Only these files may run, nothing comes from elsewhere, and no text is ever parsed as markup.

@@ -67,12 +67,12 @@ function draw({ selector, format, lines }) {
   const steps = Math.max(10, lines[0].values.length - 1);
   context.lineWidth = 1.5;
   for (const { tint, values } of lines) {
-    context.strokeStyle = colour(tint === "failed" ? "bad" : tint);
+    context.strokeStyle = colour(tint);
     context.beginPath();
     values.forEach((value, nth) => context.lineTo((nth * width) / steps, height - 1 - (value / (top || 1)) * (height - 16)));
     context.stroke();
   }
-  context.fillStyle = "#888";
+  context.fillStyle = getComputedStyle(find(`${selector} .legend`)).color;
   context.fillText(format(top), 0, 9);
   const legend = ({ name, tint, values }) => element("span", { className: tint }, `${name} ${format(values.at(-1) ?? 0)}`);
   find(`${selector} .legend`).replaceChildren(...lines.map(legend));
