@@ -83,6 +83,8 @@ struct Queue {
     youngest: Option<Epoch>,
     /// When it began to take notes, until it has stood in.
     begun_at: Option<Instant>,
+    /// When a search last found a write. The disk has had that for longer than its note says.
+    found_at: Option<Instant>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -322,6 +324,7 @@ impl Tap {
         let (key, now) = (Key::copy_from_slice(key), self.runtime.now());
         self.noted.notify_one();
         let note = Note { key, version, is_amendment: false, since: now, tried_at: now };
+        state.queues.entry(id).and_modify(|it| it.found_at = Some(now));
         state.counts[0] < MAX_NOTES / 2 && state.add(id, note, MAX_NOTES)
     }
 
@@ -380,6 +383,7 @@ impl Tap {
     pub(crate) fn owes(&self, id: PartitionId, seal: Epoch, time: Instant) -> bool {
         let state = self.state.lock();
         let owes = |it: &Queue| {
+            let time = it.found_at.map_or(time, |found_at| found_at.max(time));
             it.role == Role::Owner
                 && (state.has_gap(id, seal) || it.oldest().is_some_and(|it| it <= time))
         };

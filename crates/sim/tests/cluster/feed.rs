@@ -1,5 +1,7 @@
 //! The change feed: what it reports, and what keeps it from missing a write.
 
+use std::pin::pin;
+
 use cairn_bench::history::Condition;
 use cairn_cluster::feed::Record;
 use cairn_map::{Change, FeedRule, Rule, Versioning, WriteKind};
@@ -7,6 +9,7 @@ use cairn_sim::Violation;
 use cairn_sim::cluster::machinery::executor::{self, sleep};
 use cairn_sim::cluster::machinery::{Hold, Message, SinkHealth};
 use cairn_sim::cluster::{Crash, Layout, events_rule, mirror_rule, ms, until, until_nothing};
+use futures::future::{Either, select};
 
 use crate::stage::*;
 
@@ -315,6 +318,30 @@ async fn the_owner_catches_up(stage: Stage) -> Played {
 #[test]
 fn the_floor_waits_for_what_the_owner_has_only_just_copied() {
     holds_with_and_thanks_to(fed, Rule::FeedIsOwedAfterPulls, the_owner_catches_up);
+}
+
+#[test]
+fn the_floor_waits_for_what_a_search_finds_after_the_round() {
+    holds_with(fed, async |stage| {
+        feed(&stage, &[events_rule("")]).await?;
+        let _blocked = block(&stage);
+        stage.put().await?;
+        let disk = stage.disk(owner(&stage));
+        let store = stage.replica(&disk).expect("it is open").store.clone();
+        let machine = stage.machine(owner(&stage));
+        let held = machine.perform(async move |host| {
+            // As after a restart, it has no notes.
+            let (tap, round_ended) = (host.feed.tap(disk.id), host.node().now());
+            tap.begin_watching();
+            let ask = pin!(host.feed.unreported(&tap, [PARTITION].into(), round_ended, true));
+            match select(ask, pin!(host.feed.keep_reporting(&tap, &store))).await {
+                Either::Left((held, _)) => held,
+                Either::Right(_) => unreachable!("it reports for ever"),
+            }
+        });
+        assert_eq!(held.await, Some([PARTITION].into()));
+        Ok(())
+    });
 }
 
 #[test]
