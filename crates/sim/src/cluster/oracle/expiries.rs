@@ -6,7 +6,7 @@
 //!
 //! A rule counts only while it may have been in force. Tags are left to the scenes.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -51,6 +51,8 @@ struct Stored {
     drives: BTreeSet<usize>,
     /// The conditional deletes that may have been written over it, and when each was first flushed.
     covered_by: Vec<(Position, Duration)>,
+    /// Whether a limit has applied to it. Each version beneath it asks, and it is dear to find out.
+    has_lapsed: OnceCell<bool>,
 }
 
 /// One name's, from the oldest up.
@@ -149,7 +151,8 @@ impl Expiries {
         };
         let due_beneath = |newer| rules.iter().filter_map(|rule| due_under(rule, newer)).min();
         // A request that is never answered makes the checks slow, so only those are entered that left a trace.
-        let has_lapsed = |it: &Stored| first_lapse(world, &it.register).is_some();
+        let has_lapsed =
+            |it: &Stored| *it.has_lapsed.get_or_init(|| first_lapse(world, &it.register).is_some());
         let surely_exists = |it: &Stored, named_by, at| {
             it.info.version_id != VersionId::Null
                 && it.deleted.is_none_or(|it| it > at)
@@ -303,6 +306,7 @@ fn stored_versions(world: &World) -> BTreeMap<Key, Versions> {
                     was_found: false,
                     drives: BTreeSet::new(),
                     covered_by: Vec::new(),
+                    has_lapsed: OnceCell::new(),
                 }
             });
             stored.drives.extend(stored.deleted.is_none().then_some(drive));
