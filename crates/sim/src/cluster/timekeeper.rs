@@ -1,6 +1,5 @@
 //! The operator who looks after the time, once the faults are lifted.
 
-use std::cell::Cell;
 use std::rc::Rc;
 
 use cairn_cluster::Operation;
@@ -11,12 +10,12 @@ use super::{Machine, World, ms};
 /// More than a count loses while most nodes are off in a storm, and less than a run's patience.
 const LONGEST_LAG_MS: u64 = 60_000;
 
-/// Whenever a node warns of the time, sets every clock so that it is `ahead_ms`, and accepts it there.
-pub(super) async fn attend(world: Rc<World>, ahead_ms: Rc<Cell<i64>>) {
+/// Whenever a node warns of the time, sets every clock as far ahead as is wanted, and accepts it there.
+pub(super) async fn attend(world: Rc<World>) {
     loop {
         for machine in world.machines() {
             if machine.host().is_some_and(|it| it.node().time_problem().is_some()) {
-                set_and_accept(&world, &machine, ahead_ms.get()).await;
+                set_and_accept(&world, &machine, world.ahead_ms.get()).await;
             }
         }
         executor::sleep(ms(500)).await;

@@ -1,6 +1,6 @@
 //! A whole simulated cluster, and all that the simulator knows about it.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +43,8 @@ pub struct World {
     pub(super) absences: RefCell<Vec<(Duration, Drive)>>,
     /// Where and when the operator wiped a drive.
     pub(super) wipes: RefCell<Vec<(NodeId, Duration)>>,
+    /// How far ahead the finale's operator wants the clocks.
+    pub(super) ahead_ms: Cell<i64>,
     pub(super) tags: Tags,
     pub(super) stacks: Stacks,
     pub(super) expiries: Expiries,
@@ -84,6 +86,7 @@ impl World {
             orders,
             absences,
             wipes,
+            ahead_ms: Cell::new(0),
             tags,
             stacks: Stacks::default(),
             expiries: Expiries::default(),
