@@ -20,7 +20,7 @@ A listing by prefix asks every disk of a Cairn, so two for each put would not sc
 
 `transfer/src/mirror/model.rs` runs the real loop on two stores in memory, with senders that race and die, failed puts that show late, deletes by id and expiry. It has no lock that refuses a delete, and no listing in pages.
 
-It makes 10,000 runs with deletes by id and expiry, and 10,000 without. None fails. Ten times as many found two more races with stores that merge markers, which are mended. One of those 200,000, seed 92338, still fails with no death: an old version's first copy lands on top after its key has expired. With one change each, before a quarter of the runs got a store that merges markers:
+It makes 10,000 runs with deletes by id and expiry, and 10,000 without. None fails. Ten times as many found two more races with stores that merge markers, which are mended. One of those 200,000, seed 92338, failed with no death, [and was mended later](bugs/a-slow-copy-uncovers-an-expired-key.md). With one change each, before a quarter of the runs got a store that merges markers:
 
 | Change | Runs of 20,000 that fail |
 |---|--:|

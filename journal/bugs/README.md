@@ -522,7 +522,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Events wait for a dead owner, and nothing shows it](events-wait-for-a-dead-owner.md) | fixed |
 | [A crash leaves a spare on flash](a-crash-leaves-a-spare-on-flash.md) | fixed |
 | [The oracle misses a put under its first birth](the-oracle-misses-a-put-under-its-first-birth.md) | fixed |
-| [A slow copy uncovers an expired key at the second site](a-slow-copy-uncovers-an-expired-key.md) | **open** |
+| [A slow copy uncovers an expired key at the second site](a-slow-copy-uncovers-an-expired-key.md) | **partly fixed** |
 | [The store's oracle forgets a batch that an opening has written](the-oracle-forgets-a-batch-of-the-opening.md) | fixed |
 | [The floor passes an event that a search has only just found](the-floor-passes-what-a-search-has-just-found.md) | fixed |
 | [The finale's two operators undo each other's work](the-finales-operators-undo-each-other.md) | fixed |

@@ -1,6 +1,33 @@
 # A slow copy uncovers an expired key at the second site
 
-Kind: a wrong answer at the second site. Status: open. Found by: [the model of the senders](../a-second-site.md), in one run of 200,000.
+Kind: a wrong answer at the second site. Status: partly fixed. Found by: [the model of the senders](../a-second-site.md), in one run of 200,000.
 
-The first copy of an old version is on its way when the key's marker and versions expire at the first site. It lands on top of the marker's copy. The first site then has nothing of the key, so no later errand covers it again.
-A sender that dies at that moment can do the same. Nothing is lost at either site. No fix has been tried.
+**How it showed.** The first copy of an old version is on its way when that version is deleted by id, and the key's marker and other versions expire at the first site. It lands on top of the marker's copy.
+The first site then has nothing of the key, so no later errand covers it again. Nothing is lost at either site.
+
+**Cause.** A sender covered an emptied key only if it had seen a marker on top, or had removed one. This one had last seen its own version on top.
+
+| Option | Outcome |
+|---|---|
+| Cover every key of which the first site has nothing | Not built. It would mend what a dead sender has left too. But a delete by id would then hide the copy, and the second site's lifecycle rules would destroy it. |
+| Cover it unless the errand is only for deletes by id | Not built. The record of a delete does not say whether it took a marker, and any errand may make another's write. |
+| Cover a copy that stands above one of a later version | Not built. It misses a key with one version, and the ranks of two clusters do not compare after they have exchanged roles. |
+| **A sender that has appended a copy, and next finds the key emptied, covers it** | Chosen. |
+
+**Test.** `a_slow_copy_that_uncovers_an_expired_key_is_covered_again`. The model now demands a cover also where no copy had arrived when the key expired. With that it finds the bug in its usual 10,000 runs, and with the fix none of 400,000 fails. It still demands no cover in a run in which a sender has died.
+
+**Cost.** A key whose versions are all deleted by id just as one is being copied gets a marker at the second site, which the first never had. Its copies stay beneath that.
+
+## What is left
+
+The key shows between the copy's landing and the cover. If the sender dies or gives up before it has looked again, the key may show until it is next written, or deleted there. The same goes for a sender's removal of a marker.
+`known_issue_a_copy_that_outlasts_its_sender_uncovers_a_deleted_key_at_the_second_site`
+
+That it shows cannot be prevented, if the second site speaks only S3 and a copy keeps its ETag:
+
+1. A sender has sent all of the put of a key's first copy, and dies. In one run the request is lost. In the other it is held up, in the network or in that store, for as long as one likes.
+2. Until it lands, every answer of the second site is the same in both. Meanwhile a client deletes the key.
+3. S3 cannot recall a put, and has no condition that holds of an absent key and fails of one with a marker. So whatever the others send, the put becomes current when it lands. An upload in parts could be aborted, but has another ETag.
+4. To refuse or hold up the client's delete until then is to do so for ever in the first run, for the death of one node. That breaks promise S. The wrong answer is the other store's, so Cairn has no request left to fail.
+
+That it *stays* is a choice. Cairn could remember every such key and look at it again for ever, or cover all emptied keys as above. Either would only shorten the time.

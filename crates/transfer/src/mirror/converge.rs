@@ -83,8 +83,8 @@ struct Progress {
     /// The first site's top rank when it began. Later versions have senders of their own.
     goal: Option<String>,
     /// Whether the first site had a marker on top when it was last seen to have anything, or this sender
-    /// has removed one since.
-    was_deleted: bool,
+    /// has since removed a marker or appended a copy. Either may have landed after a later marker.
+    may_be_deleted: bool,
     /// By id there: as of which amendment each copy is known to be right.
     checked: BTreeMap<String, Option<String>>,
     unreadable: BTreeSet<String>,
@@ -126,10 +126,11 @@ impl Progress {
         }
         let plan = plan(&Vec::from_iter(versions.iter().map(Version::wanted)), &found);
         let (placed, lacking) = versions.split_at(plan.places.len());
-        self.was_deleted = versions.last().map_or(self.was_deleted, |it| it.is_marker);
+        self.may_be_deleted = versions.last().map_or(self.may_be_deleted, |it| it.is_marker);
         // Its own write may have uncovered the key just as that expired.
-        let is_uncovered =
-            versions.is_empty() && self.was_deleted && matches!(found.last(), Some(Found::Copy(_)));
+        let is_uncovered = versions.is_empty()
+            && self.may_be_deleted
+            && matches!(found.last(), Some(Found::Copy(_)));
         let top = versions.last().map(|it| it.rank.clone());
         let goal = self.goal.get_or_insert(top.unwrap_or_default());
 
@@ -155,7 +156,7 @@ impl Progress {
             }
             self.has_appended = true;
             return self.append(sites, lacking).await.map(|()| None);
-        } else if plan.lacks_a_cover || is_uncovered {
+        } else if plan.lacks_a_cover || (is_uncovered && !errand.skips_markers) {
             return sites.append_marker().await.map(|_| None);
         }
 
@@ -171,7 +172,7 @@ impl Progress {
             }
         }
         for at in plan.surplus {
-            self.was_deleted |= found[at] == Found::Marker;
+            self.may_be_deleted |= found[at] == Found::Marker;
             if !self.stuck.contains(&ids[at]) {
                 match sites.remove(&ids[at], &found[at]).await? {
                     // A marker may have come to stand for a later one, whose sender is done.
@@ -203,6 +204,7 @@ impl Progress {
                 break;
             }
             let id = last.insert(appended?);
+            self.may_be_deleted |= !version.is_marker;
             if !version.has_lock {
                 self.checked.insert(id.clone(), version.amendment.clone());
             }

@@ -66,6 +66,11 @@ async fn pause() {
     .await;
 }
 
+/// Has `sender` take one step.
+fn has_ended(sender: &mut LocalBoxFuture<()>) -> bool {
+    sender.poll_unpin(&mut Context::from_waker(Waker::noop())).is_ready()
+}
+
 impl World {
     fn next_number(&mut self) -> String {
         self.count += 1;
@@ -174,8 +179,7 @@ impl Shared {
             if is_due {
                 assert!(it.first.iter().all(|one| one.is_marker || it.has_copy(&one.rank)));
                 // Any copy that is still on its way is then of an object that was deleted by its id.
-                let is_covered = !it.arrived.is_empty();
-                let is_newest = is_covered && it.arrived.last() < judged.last();
+                let is_newest = it.arrived.last() < judged.last();
                 (it.first, it.hidden, it.is_expired) = (Vec::new(), Vec::new(), is_newest);
             }
         };
@@ -277,7 +281,7 @@ fn run(seed: u64, faults: Faults) -> Option<String> {
         if dice.random_bool(0.01) {
             shared.0.borrow_mut().has_had_a_death = true;
             senders[at].0 = shared.send().boxed_local();
-        } else if senders[at].0.poll_unpin(&mut Context::from_waker(Waker::noop())).is_ready() {
+        } else if has_ended(&mut senders[at].0) {
             drop(senders.remove(at));
         }
         let world = shared.0.borrow();
@@ -307,10 +311,53 @@ fn deletes_by_id_and_expiry_remove_no_copy_and_uncover_none() {
     assert!(failures.is_empty(), "{} runs fail: {}", failures.len(), failures[0]);
 }
 
+/// The only version's first copy is on its way while the version is deleted by id, and the key gets a marker
+/// that expires. Gives what the second site has in the end.
+fn outlast_a_key(errand: &Errand, merges_markers: bool, sender_dies: bool) -> Vec<Found> {
+    let shared = Shared(RefCell::new(World { merges_markers, ..World::default() }));
+    let finish = |mut work: LocalBoxFuture<()>| {
+        assert!((0..MAX_STEPS).any(|_| has_ended(&mut work)), "it never ends");
+    };
+    let send = || converge(&shared, errand).map(|it| assert_ne!(it.unwrap(), Ending::PutOff));
+    shared.0.borrow_mut().add_version("1".into(), false, false);
+    let mut slow = send().boxed_local();
+    while shared.0.borrow().last_appended.is_none() {
+        assert!(!has_ended(&mut slow));
+    }
+    shared.0.borrow_mut().first.clear();
+    shared.0.borrow_mut().add_version("2".into(), true, false);
+    finish(send().boxed_local());
+    shared.0.borrow_mut().first.clear();
+    finish(send().boxed_local());
+    if sender_dies {
+        finish(send().boxed_local());
+        shared.0.borrow_mut().add_copy(Found::Copy("1".into()), None);
+    } else {
+        finish(slow);
+    }
+    shared.0.borrow().second.iter().map(|it| it.found.clone()).collect()
+}
+
 #[test]
-#[should_panic(expected = "in seed 92338")]
-fn known_issue_a_slow_copy_uncovers_an_expired_key_at_the_second_site() {
+fn a_slow_copy_that_uncovers_an_expired_key_is_covered_again() {
+    for merges_markers in [false, true] {
+        let found = outlast_a_key(&Errand::default(), merges_markers, false);
+        assert!(found.ends_with(&[Found::Copy("1".into()), Found::Marker]), "{found:?}");
+    }
     assert_eq!(run(92_338, Faults::All), None);
+}
+
+#[test]
+fn but_not_if_the_rule_leaves_markers_out() {
+    let errand = Errand { skips_markers: true, ..Errand::default() };
+    assert_eq!(outlast_a_key(&errand, false, false), [Found::Copy("1".into())]);
+}
+
+#[test]
+#[should_panic(expected = "the key is back")]
+fn known_issue_a_copy_that_outlasts_its_sender_uncovers_a_deleted_key_at_the_second_site() {
+    let found = outlast_a_key(&Errand::default(), false, true);
+    assert_eq!(found.last(), Some(&Found::Marker), "the key is back");
 }
 
 #[test]
@@ -328,7 +375,7 @@ fn senders_that_race_through_a_long_history_write_little_of_it_twice() {
             else {
                 break;
             };
-            if senders[at].poll_unpin(&mut Context::from_waker(Waker::noop())).is_ready() {
+            if has_ended(&mut senders[at]) {
                 drop(senders.remove(at));
             }
         }
