@@ -84,9 +84,9 @@ Whatever destroys now names the date of what it judges, and takes a date in that
 
 **Cost.** One stop of all nodes that nobody accepts opens the span, and nothing warns of a short one. Each later outage then stays withheld from all that was written since. That is lateness for good, by the length of the longest such outage.
 
-## What is left
+## A pause of the machines
 
-A pause of the machines leaves no trace, as both their clocks stand still and no process restarts. `known_issue_accepting_the_time_ages_what_was_written_after_a_pause_of_all_machines`
+That leaves no trace, as both their clocks stand still and no process restarts.
 
 A version gets a day's default retention in each of two runs, in a cluster that has had no outage:
 
@@ -99,10 +99,8 @@ A version gets a day's default retention in each of two runs, in a cluster that 
 2. The operator runs `accept-time`, and is right about the time in both.
 3. Run two is a single plain power cut, with right clocks throughout. The manual says that the command ends the lateness after that, and `an_outage_that_costs_the_registry_stops_no_put` demands it. So the lock ends in both.
 
-To be late in both is safe, so this is a proof only for designs in which the command does that job, and [a third reader did not accept it](reading-the-checks-of-the-second-site.md#the-proof-about-accept-time). Only the operator can know which run it was, and the command says so before it asks.
+To be late in both is safe, so this is a proof only for designs in which the command does that job, and [a third reader did not accept it](reading-the-checks-of-the-second-site.md#the-proof-about-accept-time). Only the operator can know which run it was, and the command merely warned of that.
 A cluster that began with its clocks behind is run one without the pause. Below feature level 4 no restart is noted, as a node cannot tell a rolling restart from an outage. And the span is lost with every `state_dir`.
-
-`cairn dev` accepts whatever the clocks show at each start, as its manual says. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before.
 
 ### Withholding the whole leap
 
@@ -113,4 +111,31 @@ But 18 of the other 50 scenes of outages, leaps and split clocks failed, as a lo
 - After the loss of every `state_dir`, or clocks that began in 1970, every object counts as written at the acceptance. A seven-year lock with a day to go lasts seven more years.
 - That leap stays the longest, so each later acceptance of a leap starts those years again.
 
-So it needs the reader's second word, that no machine was paused. That was not built.
+So it needs the reader's second word, that no machine was paused.
+
+### The operator says which
+
+| Option | Outcome |
+|---|---|
+| Withhold the leap unless the operator says that the clocks were right | Not built. The costs above cannot be undone, so they should not come from leaving out an option. |
+| Refuse unless the operator says that | Not built. After a pause no true answer would be left, and puts with a default retention would get 503 for good. |
+| Refuse in the command-line tool | Not built. A node that was not paused shows a count that is in step, while most nodes' counts would leap. |
+| **The node refuses until the operator has given either answer** | Chosen. |
+
+`accept-time` moves the count of most nodes forward, by more than a second, only with one of two options (`PastClocks`). To move it back takes neither.
+
+- `--clocks-were-right` says that nothing was written while most clocks were behind. The command then does what it always did.
+- `--clocks-were-behind` withholds the whole leap from all earlier dates, as the trial did. It is refused below feature level 4, where the other nodes would take over the count and not the span.
+
+No format or message has changed. Random runs still give the first answer every time, so only scenes reach the second.
+
+**Test.** `accepting_the_time_does_not_age_what_was_written_after_a_pause_of_all_machines`, `nor_does_it_through_a_node_that_was_not_paused` and `below_the_fourth_level_the_time_goes_forward_only_if_the_clocks_were_right`.
+
+## What is left
+
+An operator can say `--clocks-were-right` when they were not. `known_issue_a_lock_ends_early_if_an_operator_says_that_paused_clocks_were_right`
+
+Take [the two runs above](#a-pause-of-the-machines), with that word in both. It is false in the first and true in the second, and every clock and byte is the same. The word asks for nothing but that locks which are due end.
+To be late in both is what the other option does, so a cluster that did so would have no way to end a lock on time after any outage. This is the argument that holds for a false `trust-registry`.
+
+`cairn dev` gives that word at each start, and accepts whatever the clocks show, as its manual says. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before.

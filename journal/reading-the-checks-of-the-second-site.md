@@ -24,14 +24,14 @@ A model that wrote none of the changes read every change of an existing test, sc
 
 ## The proof about `accept-time`
 
-[It](only-an-operator-moves-the-time.md#what-is-left) was put [the usual questions](checking-the-proofs.md). **It does not hold**, so the issue stays among those that are not fixed yet.
+[It](only-an-operator-moves-the-time.md#a-pause-of-the-machines) was put [the usual questions](checking-the-proofs.md). **It does not hold**, so the issue stays among those that are not fixed yet.
 
 1. The two runs are the same to every node.
 2. The test is both at once, as its pause is staged by doing nothing. So it contradicts `an_outage_that_costs_the_registry_stops_no_put`, and one of the two must change.
 3. But to be late in both breaks no [promise](../docs/promises.md). Only the manual says that the command ends the lateness, and after two outages it already does not. Unlike a false `trust-registry`, the operator is right in all that is asked, and a safe command would still be of use: it lets puts go on, and makes new objects timely.
 
 **A fix.** `TimeCount::accepting` withholds the whole leap from all earlier dates. `Withheld` can say that already. An older object is then late by the longest such leap, and never younger than if it had been written at the acceptance.
-A second word, that no machine was paused and no clock was behind, could end that lateness. What is left would be an operator's false word, for which there is a proof.
+A second word, that no machine was paused and no clock was behind, could end that lateness. What is left would be an operator's false word, for which there is a proof. [That was built](only-an-operator-moves-the-time.md#the-operator-says-which).
 
 ## The product
 

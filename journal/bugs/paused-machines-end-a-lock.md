@@ -26,4 +26,4 @@ The fear for rolling restarts was wrong: a node that returns learns from the maj
 A node asks all others for their counts and keeps the answers for 100 ms for each node, so it makes at most about ten such calls a second while most answer. An idle node whose count is in step makes none.
 
 **Limits.** By reading, a put's date rests on the clocks of its coordinator and its voters. If just those few were paused, in a large cluster, their date is still too early. That takes a client whose clock stood still too, and more wrong clocks on one write than the dating allows for.
-An operator who then runs `accept-time` [ages these writes](../only-an-operator-moves-the-time.md#what-is-left).
+An operator who then runs `accept-time` [must say whether the clocks were behind](../only-an-operator-moves-the-time.md#the-operator-says-which).

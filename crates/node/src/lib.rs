@@ -20,7 +20,7 @@ pub use cairn_wire::*;
 pub use follower::{IdentityLost, ProposeError};
 pub use jobs::{JobState, JobStatus};
 pub use message::TimeCount;
-pub use node::{ClusterTime, Node};
+pub use node::{ClusterTime, Node, PastClocks};
 pub use policy::{Budget, Share};
 pub use upkeep_settings::Upkeep;
 

@@ -15,6 +15,7 @@ use cairn_net::{Client, Credentials, Secret, Timing};
 
 use self::folder::DevFolder;
 use self::nodes::Nodes;
+use crate::admin::time::Acceptance;
 use crate::config::Setting;
 use crate::manifest::Manifest;
 use crate::signals::{self, Hangup};
@@ -136,7 +137,8 @@ async fn serve(folder: &mut DevFolder, args: &DevArgs) -> Result<()> {
         nodes.start().await?;
         let has_every_feature = raise_level(&manifest).await;
         // Or expiry and locks would be late by as long as it was stopped.
-        if let Err(error) = execute(&manifest, Command::AcceptTime { seen_ms: None }).await {
+        let acceptance = Acceptance { clocks_were_right: true, ..Acceptance::default() };
+        if let Err(error) = execute(&manifest, Command::AcceptTime(acceptance)).await {
             eprintln!("cannot accept the time; run `cairn admin accept-time`: {error:#}");
         }
         folder.publish(&manifest)?;

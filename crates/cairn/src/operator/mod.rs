@@ -181,8 +181,8 @@ pub fn run(args: AdminArgs) -> Result<ExitCode> {
             let done = keys::create_once(&client, &status, command)?;
             args.show(&done, tables::done(&done))
         }
-        Action::Command(Command::AcceptTime { .. }) if !args.yes => {
-            let done = client.execute(&time::confirmed(&client)?)?;
+        Action::Command(Command::AcceptTime(acceptance)) if !args.yes => {
+            let done = client.execute(&time::confirmed(&client, *acceptance)?)?;
             args.show(&done, tables::done(&done))
         }
         Action::Command(command) => {
@@ -377,7 +377,7 @@ fn warning(command: &Command, status: &Status) -> Option<String> {
         Command::RevokeKey { id } => format!("Whoever uses {id} will be refused from now on."),
         Command::RevokeToken { name } => format!("The token of {name} will be refused from now on."),
         // It asks by itself.
-        Command::AcceptTime { .. } => return None,
+        Command::AcceptTime(_) => return None,
         Command::Drain(_)
         | Command::Undrain(_)
         | Command::Maintenance { .. }

@@ -2,39 +2,47 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::Result;
-use cairn_cluster::LAST_DATE_MS;
+use anyhow::{Result, bail};
+use cairn_cluster::{LAST_DATE_MS, PastClocks, TimeCount};
 
 use super::{AdminClient, confirm};
 use crate::Command;
-use crate::admin::time::{PATH, Times};
+use crate::admin::time::{Acceptance, NEEDS_A_WORD, PATH, Times};
 
 /// Asks the operator, and gives the command that accepts no time but the one shown.
-pub fn confirmed(client: &AdminClient) -> Result<Command> {
-    let times: Times = client.get(PATH)?;
-    confirm(&warning(&times))?;
-    Ok(Command::AcceptTime { seen_ms: Some(times.clocks_ms) })
-}
-
-fn warning(&Times { clocks_ms, count_ms }: &Times) -> String {
+pub fn confirmed(client: &AdminClient, acceptance: Acceptance) -> Result<Command> {
+    let Times { clocks_ms, count_ms } = client.get(PATH)?;
     let date = |ms: u64| {
         humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_millis(ms.min(LAST_DATE_MS)))
     };
-    let count = count_ms.map_or("none".into(), |it| date(it).to_string());
-    let effect = match count_ms {
-        Some(count_ms) if count_ms > clocks_ms => {
+    let times = format!(
+        "The nodes' clocks show  {}\nThe cluster's count is  {}",
+        date(clocks_ms),
+        count_ms.map_or("none".into(), |it| date(it).to_string())
+    );
+    let leap_ms = TimeCount { sure_ms: count_ms, ..TimeCount::default() }.leap_ms(clocks_ms);
+    let effect = match acceptance.past() {
+        _ if leap_ms.is_none() => {
             "What is written from now on is dated by the clocks. If they are behind, it can expire \
              early, and its default retention end early."
         }
-        _ => {
+        PastClocks::Unknown => bail!("the count is behind the clocks\n\n{times}\n\n{NEEDS_A_WORD}"),
+        PastClocks::Right => {
             "Whatever is due by the clocks then expires, and its retention ends. That cannot be \
-             undone. It may include what was written while most clocks were behind the true time, as \
-             after a pause of the machines, and so is younger than its date."
+             undone."
+        }
+        PastClocks::Behind if count_ms.is_none() => {
+            "All that is stored then counts as written now, so its rules and retentions last their \
+             whole length again. That cannot be undone."
+        }
+        PastClocks::Behind => {
+            "All that is stored then expires late, and its retention ends late, by up to the \
+             difference. That cannot be undone."
         }
     };
-    format!(
-        "The nodes' clocks show  {}\nThe cluster's count is  {count}\n\nThis moves the count to the \
-         clocks, so check them against a clock of your own. {effect}",
-        date(clocks_ms)
-    )
+    confirm(&format!(
+        "{times}\n\nThis moves the count to the clocks, so check them against a clock of your own. \
+         {effect}"
+    ))?;
+    Ok(Command::AcceptTime(Acceptance { seen_ms: Some(clocks_ms), ..acceptance }))
 }

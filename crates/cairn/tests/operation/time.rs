@@ -26,16 +26,24 @@ fn wait_for_warnings(cluster: &Cluster, words: &str, count: usize) {
 }
 
 /// To the nodes, the first restart looks like an outage of five hours.
-fn accept_five_hours_and_go_back(cluster: &mut Cluster) {
+fn accept_five_hours_and_go_back(cluster: &mut Cluster, word: &str) {
     (0..3).for_each(|node| cluster.end(node, Signal::TERM));
     let ahead = start_ahead(cluster, "+5h");
     wait_for_warnings(cluster, "count of the time is 5 h", 3);
     assert_eq!(cluster.metric(1, "cairn_time_in_doubt"), 1);
-    let question = cluster.admin(&["accept-time"]).unwrap_err();
-    for words in ["The nodes' clocks show  20", "The cluster's count is  20", "Nothing was done"] {
-        assert!(question.contains(words), "{question}");
+    for command in [&["accept-time"][..], &["accept-time", word]] {
+        let question = cluster.admin(command).unwrap_err();
+        for words in
+            ["The nodes' clocks show  20", "The cluster's count is  20", "Nothing was done"]
+        {
+            assert!(question.contains(words), "{question}");
+        }
     }
-    cluster.admin(&["accept-time", "--yes"]).unwrap();
+    let refusal = cluster.admin(&["accept-time", "--yes"]).unwrap_err();
+    assert!(refusal.contains(word), "{refusal}");
+    assert_eq!(cluster.metric(1, "cairn_time_in_doubt"), 1);
+    let done = cluster.admin(&["accept-time", word, "--yes"]).unwrap();
+    assert_eq!(done.contains("stay as late as they were"), word.ends_with("behind"), "{done}");
     wait_for_warnings(cluster, "accept-time", 0);
     assert_eq!(cluster.metric(1, "cairn_time_in_doubt"), 0);
     assert!(ahead.into_iter().all(|mut it| it.terminate().success()));
@@ -49,11 +57,11 @@ fn accept_five_hours_and_go_back(cluster: &mut Cluster) {
 fn an_operator_moves_the_time_either_way_and_so_does_a_start_of_dev() {
     let mut cluster = Cluster::dev(&["--disks", "1"]);
     cluster.s3(0, "photos").create_bucket().unwrap();
-    accept_five_hours_and_go_back(&mut cluster);
+    accept_five_hours_and_go_back(&mut cluster, "--clocks-were-right");
     cluster.admin(&["accept-time", "--yes"]).unwrap();
     (0..3).for_each(|node| cluster.s3(node, "photos").put("taken", b"bytes").unwrap());
 
-    accept_five_hours_and_go_back(&mut cluster);
+    accept_five_hours_and_go_back(&mut cluster, "--clocks-were-behind");
     (0..3).for_each(|node| cluster.end(node, Signal::TERM));
     cluster.stop_dev();
     cluster.start_dev(&[]);
@@ -78,7 +86,7 @@ fn an_upload_outlasts_a_year_and_status_shows_what_it_holds() {
         cluster.wait_for_status("the upload is counted", |it| it.old_uploads.bytes == 3000);
         let status = cluster.admin(&["status"]).unwrap();
         assert!(status.contains("over 7 days old: 1, with 2.9 KiB"), "{status}");
-        cluster.admin(&["accept-time", "--yes"]).unwrap();
+        cluster.admin(&["accept-time", "--clocks-were-right", "--yes"]).unwrap();
         assert!(ahead.into_iter().all(|mut it| it.terminate().success()));
     }
     (0..3).for_each(|node| cluster.spawn(node, &[]));

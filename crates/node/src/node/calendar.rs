@@ -71,6 +71,18 @@ pub(super) struct Reading {
     pub has_heard_a_count: bool,
 }
 
+/// What an operator knows of the clocks while the cluster took writes, since the last acceptance. No node
+/// can know it: a pause of the machines stops all their clocks, and leaves no trace.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PastClocks {
+    /// The count may only go back.
+    Unknown,
+    /// Most were never behind the true time, so no date is too early.
+    Right,
+    /// They may have been. This takes [`Level::FOURTH`], as other nodes must learn of it.
+    Behind,
+}
+
 /// What the other nodes' counts are asked for.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum Purpose {
@@ -222,7 +234,13 @@ impl Node {
 
     /// Moves the count to what most clocks show, unless that is far from what the operator has `seen_ms`.
     /// Below [`Level::FOURTH`] no other node can be told.
-    pub async fn accept_time(self: &Arc<Self>, seen_ms: Option<u64>) -> Result<(), OperationError> {
+    ///
+    /// False if nothing was done, as that could age what was written while the `past` clocks were behind.
+    pub async fn accept_time(
+        self: &Arc<Self>,
+        seen_ms: Option<u64>,
+        past: PastClocks,
+    ) -> Result<bool, OperationError> {
         let (told, asked) = (self.tell_every_node(None).await?, self.now());
         let (time_ms, at) = (self.time_to_accept().await?, self.now());
         if seen_ms.is_some_and(|it| it.abs_diff(time_ms) > MAX_LEAD_MS) {
@@ -232,10 +250,19 @@ impl Node {
         let (mut known, nodes) = (self.time_count(), told.len() + 1);
         known.learn(&told, nodes, time_ms);
         let sure_ms = known.reached_by_most(&told, nodes);
-        let accepted = TimeCount { sure_ms, ..known }.accepting(time_ms);
+        let count = TimeCount { sure_ms, ..known };
+        let accepted = match past {
+            PastClocks::Behind if self.may_send(&Request::TimeCount(None)) => {
+                count.accepting_for_new_writes(time_ms)
+            }
+            PastClocks::Unknown | PastClocks::Behind if count.leap_ms(time_ms).is_some() => {
+                return Ok(false);
+            }
+            _ => count.accepting(time_ms),
+        };
         tracing::warn!(path = "time-accepted", "an operator has accepted the clocks' time");
         self.take_time_count(accepted.after(self.now() - at));
-        self.tell_every_node(Some(self.time_count())).await.map(drop)
+        self.tell_every_node(Some(self.time_count())).await.map(|_| true)
     }
 
     /// Gives the other nodes' counts. Most must answer, so that the next acceptance hears of this one.

@@ -24,6 +24,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 pub use self::batches::Tagged;
+pub use self::calendar::PastClocks;
 pub use self::clock::ClusterTime;
 use self::peers::Peers;
 use crate::cache::{Cache, Flash};

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Host;
 use crate::message::{Question, Roster};
+use crate::node::PastClocks;
 use crate::replica::KeptBucket;
 use crate::{NodeReport, OperationError};
 
@@ -65,7 +66,8 @@ pub enum Operation {
     ReviveBucket(KeptBucket),
     /// Has every disk erase those instead, even one that returns with more.
     PurgeBucket(BucketId),
-    /// Moves the count of the time, either way, to what the clocks show.
+    /// Moves the count of the time, either way, to what the clocks show, on the word that they were
+    /// [right](PastClocks::Right).
     AcceptTime {
         /// What the operator has seen them show, in milliseconds since 1970.
         seen_ms: Option<u64>,
@@ -97,7 +99,9 @@ impl Host {
             Operation::StartMaintenance(nodes, limit) => self.start_maintenance(nodes, limit).await,
             Operation::ReviveBucket(kept) => self.revive_bucket(kept).await,
             Operation::PurgeBucket(bucket) => self.purge_bucket(bucket).await,
-            Operation::AcceptTime { seen_ms } => self.node.accept_time(seen_ms).await,
+            Operation::AcceptTime { seen_ms } => {
+                self.node.accept_time(seen_ms, PastClocks::Right).await.map(drop)
+            }
             Operation::Scrub => self.ask_every_node(|| Question::Scrub).await,
             Operation::ForgetFutureDates => {
                 let last_s = self.node.time_of_day_ms().await / 1000;

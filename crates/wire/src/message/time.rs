@@ -79,9 +79,24 @@ impl TimeCount {
             let shown_ms = self.sure_ms.map_or(since_ms, |it| it.saturating_add(lag_ms));
             Withheld { since_ms, until_ms: time_ms, by_ms: time_ms.saturating_sub(shown_ms) }
         });
+        self.moved_to(time_ms, leap.filter(|it| it.by_ms > MAX_LEAD_MS))
+    }
+
+    /// The same, if the clocks were behind at some time. The leap then ages nothing that has been written.
+    #[must_use]
+    pub fn accepting_for_new_writes(self, time_ms: u64) -> Self {
+        let leap = |by_ms| Withheld { since_ms: 0, until_ms: time_ms, by_ms };
+        self.moved_to(time_ms, self.leap_ms(time_ms).map(leap))
+    }
+
+    /// By how much an acceptance of `time_ms` would age what has been written, if at all.
+    pub fn leap_ms(self, time_ms: u64) -> Option<u64> {
+        Some(time_ms.saturating_sub(self.sure_ms.unwrap_or(0))).filter(|&it| it > NOISE_MS)
+    }
+
+    fn moved_to(self, time_ms: u64, leap: Option<Withheld>) -> Self {
         let earlier = self.withheld.map(|it| Withheld { until_ms: it.until_ms.min(time_ms), ..it });
-        let both = earlier.into_iter().chain(leap.filter(|it| it.by_ms > MAX_LEAD_MS));
-        let withheld = both.reduce(|earlier, leap| Withheld {
+        let withheld = earlier.into_iter().chain(leap).reduce(|earlier, leap| Withheld {
             since_ms: earlier.since_ms.min(leap.since_ms),
             by_ms: earlier.by_ms.max(leap.by_ms),
             ..leap

@@ -145,12 +145,7 @@ pub enum Command {
         id: String,
     },
     /// Moves the time that expiry and locks go by, either way, to what the nodes' clocks show
-    AcceptTime {
-        /// What the operator has seen them show, in milliseconds since 1970
-        #[arg(skip)]
-        #[serde(default)]
-        seen_ms: Option<u64>,
-    },
+    AcceptTime(crate::admin::time::Acceptance),
     /// Finishes an upgrade: turns on the new features, once every node runs a release that has them
     RaiseLevel(crate::admin::hosts::HostChoices),
     /// Serves S3 by path at this host name, such as a balancer's or a CDN's

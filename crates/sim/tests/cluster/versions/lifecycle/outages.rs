@@ -1,6 +1,8 @@
 //! Most or all nodes are off for a while, so the count of the time stands still.
 
+use cairn_cluster::PastClocks;
 use cairn_map::registry::State;
+use cairn_sim::Violation;
 use cairn_sim::cluster::Crash;
 use cairn_sim::cluster::machinery::SimRuntime;
 
@@ -166,18 +168,78 @@ fn nor_if_one_node_ran_on_through_the_outage() {
 
 /// All machines were paused for a week before the put, with both their clocks, and so nothing happens here.
 /// The clocks are put right in a short outage.
+async fn write_after_a_pause(stage: &Stage) -> Result<VersionId, Violation> {
+    stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+    let kept = stage.add().await;
+    be_off_for(stage, WEEK_MS).await?;
+    is_still_locked(stage, KEY, kept.id).await.expect("nobody has accepted that");
+    Ok(kept.id)
+}
+
+async fn is_accepted(stage: &Stage, through: NodeId, past: PastClocks) -> bool {
+    let machine = stage.machine(through);
+    let accept =
+        machine.perform(move |host| async move { host.node().accept_time(None, past).await });
+    accept.await.expect("it runs").expect("most nodes answer")
+}
+
+#[test]
+fn accepting_the_time_does_not_age_what_was_written_after_a_pause_of_all_machines() {
+    let scene = async |stage: Stage| {
+        let id = write_after_a_pause(&stage).await?;
+        let is_done = is_accepted(&stage, A, PastClocks::Unknown).await;
+        is_still_locked(&stage, KEY, id).await?;
+        assert!(!is_done && is_accepted(&stage, A, PastClocks::Behind).await);
+        is_still_locked(&stage, KEY, id).await?;
+        demand(warnings(&stage), 0)?;
+        // Nor does a later acceptance, though the clocks have been right since.
+        accept_time(&stage).await;
+        is_still_locked(&stage, KEY, id).await?;
+        is_timely(&stage, WRITER, WEEK_MS).await
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+/// Its own count is in step with the clocks.
+#[test]
+fn nor_does_it_through_a_node_that_was_not_paused() {
+    let scene = async |stage: Stage| {
+        stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
+        let kept = stage.add().await;
+        let host = stage.machine(READER).host().expect("it runs");
+        host.node().take_time_count(host.node().time_count().after(ms(WEEK_MS as u64)));
+        set_all_clocks(&stage, WEEK_MS);
+        for (past, is_done) in [(PastClocks::Unknown, false), (PastClocks::Behind, true)] {
+            demand(is_accepted(&stage, READER, past).await, is_done)?;
+            is_still_locked(&stage, KEY, kept.id).await?;
+        }
+        Ok(())
+    };
+    holds_with(with_long_days, enabled(scene));
+}
+
+/// The other nodes would take over the count, and not what is withheld.
+#[test]
+fn below_the_fourth_level_the_time_goes_forward_only_if_the_clocks_were_right() {
+    let scene = async |stage: Stage| {
+        be_off_for(&stage, WEEK_MS).await?;
+        for past in [PastClocks::Unknown, PastClocks::Behind, PastClocks::Right] {
+            demand(is_accepted(&stage, A, past).await, past == PastClocks::Right)?;
+        }
+        Ok(())
+    };
+    holds_with(at_level_3, enabled(scene));
+}
+
 #[test]
 #[should_panic(
     expected = "all say: the cluster went back on its word: a locked version is destroyed"
 )]
-fn known_issue_accepting_the_time_ages_what_was_written_after_a_pause_of_all_machines() {
+fn known_issue_a_lock_ends_early_if_an_operator_says_that_paused_clocks_were_right() {
     let scene = async |stage: Stage| {
-        stage.client(READER).lock_bucket(Some(1)).await.expect("all is well");
-        let kept = stage.add().await;
-        be_off_for(&stage, WEEK_MS).await?;
-        is_still_locked(&stage, KEY, kept.id).await.expect("nobody has accepted that");
-        accept_time(&stage).await;
-        is_still_locked(&stage, KEY, kept.id).await
+        let id = write_after_a_pause(&stage).await?;
+        assert!(is_accepted(&stage, A, PastClocks::Right).await);
+        is_still_locked(&stage, KEY, id).await
     };
     holds_with(with_long_days, enabled(scene));
 }
