@@ -76,3 +76,14 @@ The map tells an upgraded cluster by that date, and no longer by its former leve
 
 Below feature level 4 neither fix applies, and a put from then keeps its false sign until the floor has passed it. Displacing spares such a put, but its last copy can be dropped.
 `known_issue_below_the_fourth_level_a_put_that_was_sent_again_is_lost`, `known_issue_below_the_fourth_level_a_put_that_was_read_beside_a_dead_claim_is_lost`
+
+The sign is then the same for a put that failed and for one that was acknowledged, and an older build recorded nothing else. These were weighed by reading, and none was built:
+
+| Option | Why not |
+|---|---|
+| Dispute such a put, or keep it | That erases the acknowledged conditional write beneath it, whenever the put did fail. |
+| Have the disk keep the put, and refuse to copy either | The partition would never catch up, and no command settles such a key. |
+| Apply both fixes below level 4 | Nodes of earlier releases coordinate writes until then, and their backups stay. |
+| Keep the put in a second register, and dispute the key | It should turn the loss into an error, and takes a new kind of key. |
+
+No design can serve the right one of the two in both runs. But the last option would lose neither, so this is no proof that the loss is unavoidable.
