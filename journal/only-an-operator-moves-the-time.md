@@ -136,6 +136,6 @@ No format or message has changed. Random runs still give the first answer every 
 An operator can say `--clocks-were-right` when they were not. `known_issue_a_lock_ends_early_if_an_operator_says_that_paused_clocks_were_right`
 
 Take [the two runs above](#a-pause-of-the-machines), with that word in both. It is false in the first and true in the second, and every clock and byte is the same. The word asks for nothing but that locks which are due end.
-To be late in both is what the other option does, so a cluster that did so would have no way to end a lock on time after any outage. This is the argument that holds for a false `trust-registry`.
+To be late in both is what the other option does, so a cluster that did so would have no way to end a lock on time after any outage. This is the argument that holds for a false `trust-registry`, and [a second reader accepted it](reading-two-proofs-and-two-checks.md).
 
-`cairn dev` gives that word at each start, and accepts whatever the clocks show, as its manual says. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before.
+`cairn dev` gives that word at each start, and accepts whatever the clocks show, as its manual says. Started two days ahead under libfaketime, it let a version be deleted that had been given a day's `COMPLIANCE` retention seconds before. That is a choice, which the proof does not cover.

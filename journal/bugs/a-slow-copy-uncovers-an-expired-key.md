@@ -23,7 +23,7 @@ The first site then has nothing of the key, so no later errand covers it again. 
 The key shows between the copy's landing and the cover. If the sender dies or gives up before it has looked again, the key may show until it is next written, or deleted there. The same goes for a sender's removal of a marker.
 `known_issue_a_copy_that_outlasts_its_sender_uncovers_a_deleted_key_at_the_second_site`
 
-That it shows cannot be prevented, if the second site speaks only S3 and a copy keeps its ETag:
+With a plain put to another store, it shows whatever the other senders do:
 
 1. A sender has sent all of the put of a key's first copy, and dies. In one run the request is lost. In the other it is held up, in the network or in that store, for as long as one likes.
 2. Until it lands, every answer of the second site is the same in both. Meanwhile a client deletes the key.
@@ -31,3 +31,5 @@ That it shows cannot be prevented, if the second site speaks only S3 and a copy 
 4. To refuse or hold up the client's delete until then is to do so for ever in the first run, for the death of one node. That breaks promise S. The wrong answer is the other store's, so Cairn has no request left to fail.
 
 That it *stays* is a choice. Cairn could remember every such key and look at it again for ever, or cover all emptied keys as above. Either would only shorten the time.
+
+**[This is no proof](../reading-two-proofs-and-two-checks.md) that it is unavoidable.** To keep the ETag is a choice too, and a second site that is a Cairn could refuse the late copy.

@@ -331,7 +331,8 @@ fn outlast_a_key(errand: &Errand, merges_markers: bool, sender_dies: bool) -> Ve
     finish(send().boxed_local());
     if sender_dies {
         finish(send().boxed_local());
-        shared.0.borrow_mut().add_copy(Found::Copy("1".into()), None);
+        // Its request lands, and it takes no further step.
+        while !shared.0.borrow().has_copy("1") && !has_ended(&mut slow) {}
     } else {
         finish(slow);
     }
