@@ -1,5 +1,6 @@
 //! The main job through S3 at a chosen fill and rate: on platter, or on the `hdd` profile.
 
+mod features;
 mod trial;
 
 use std::thread::sleep;
@@ -8,6 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cairn_store::Geometry;
 
+use self::features::Features;
 use self::trial::Trial;
 use super::Verdict;
 use super::ageing::Stock;
@@ -96,6 +98,8 @@ pub struct Setting {
     /// More for `cairn bench`, such as "--popularity uniform" or "--lifetimes skewed".
     #[arg(long, value_name = "OPTIONS", default_value = "", allow_hyphen_values = true)]
     load_options: String,
+    #[command(flatten)]
+    features: Features,
 }
 
 pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
@@ -108,29 +112,33 @@ pub fn on_platter(rig: &Rig) -> Result<Vec<Verdict>> {
     )?;
     let by_node: Vec<_> = platters.devices.chunks(setting.disks).collect();
     let mut cluster = rig.cluster_in_memory(&setting.dev_options(), &by_node)?;
+    setting.features.before_filling(&cluster)?;
     let stock = Stock::fill(setting, &cluster)?;
     let mut verdicts =
         stock.age(&cluster, setting.age_turnovers, setting.rate[0] * setting.all_disks())?;
+    let targets = &setting.features.after_ageing(rig, &cluster)?;
     platters.start_timing()?;
     if setting.restart {
         cluster.reopen("--set storage.rotational=false")?;
     }
     let watch = &|period, nodes| watch(&platters, period, nodes * setting.disks);
-    verdicts.extend(Trial { setting, cluster: &cluster, stock: &stock, watch }.run()?);
+    verdicts.extend(Trial { setting, cluster: &cluster, stock: &stock, targets, watch }.run()?);
     Ok(verdicts)
 }
 
 pub fn on_the_model(rig: &Rig) -> Result<Vec<Verdict>> {
     let setting = &rig.setting;
     let mut cluster = rig.cluster_in_memory(&setting.dev_options(), &[])?;
+    setting.features.before_filling(&cluster)?;
     let stock = Stock::fill(setting, &cluster)?;
     let mut verdicts =
         stock.age(&cluster, setting.age_turnovers, setting.rate[0] * setting.all_disks())?;
+    let targets = &setting.features.after_ageing(rig, &cluster)?;
     let profile = if setting.write_cache == "on" { "hdd" } else { "hdd-write-through" };
     cluster.reopen(&format!("--disk-profile {profile}"))?;
     let watch =
         &|period, nodes| Ok(vec![hard_disks::watch(&cluster, (nodes, setting.disks), period)?]);
-    verdicts.extend(Trial { setting, cluster: &cluster, stock: &stock, watch }.run()?);
+    verdicts.extend(Trial { setting, cluster: &cluster, stock: &stock, targets, watch }.run()?);
     Ok(verdicts)
 }
 

@@ -105,13 +105,22 @@ impl Rig {
         self.around(self.dev(options).start_on(&folder, devices, &self.server_cores)?)
     }
 
+    /// Runs another `cairn dev` beside one that is in memory, on the next three ports.
+    pub fn second_cluster(&self, options: &str) -> Result<Cluster<'_>> {
+        self.start(&self.dev_on(self.port + 3, options))
+    }
+
     /// A path in memory that no run on another port uses.
     pub fn in_memory(&self, name: &str) -> PathBuf {
         self.aged_dir.join(format!("cairn-{}-{name}", self.port))
     }
 
     fn dev(&self, options: &str) -> Store {
-        let options = format!("--port {} {options}", self.port);
+        self.dev_on(self.port, options)
+    }
+
+    fn dev_on(&self, port: u16, options: &str) -> Store {
+        let options = format!("--port {port} {options}");
         Store::Cairn { name: "Cairn".into(), binary: self.cairn.clone(), options }
     }
 
@@ -180,7 +189,13 @@ impl Cluster<'_> {
 
     /// Runs `cairn admin` with `arguments`, and gives its answer.
     pub fn admin(&self, arguments: &str) -> Result<Value> {
+        self.admin_with(arguments, &[])
+    }
+
+    /// The same, with these `variables` in its environment.
+    pub fn admin_with(&self, arguments: &str, variables: &[(&str, &str)]) -> Result<Value> {
         let mut admin = Command::new(&self.rig.cairn);
+        admin.envs(variables.iter().copied());
         admin.args(["admin", "--json", "--yes", "--cluster"]).arg(&self.started.cluster_file);
         let output = admin.args(arguments.split_whitespace()).stderr(Stdio::inherit()).output()?;
         ensure!(output.status.success(), "`cairn admin {arguments}` failed");
@@ -200,19 +215,39 @@ impl Cluster<'_> {
 
     /// How long a node takes over a full page of the benchmark's bucket, from `after` on.
     pub fn time_a_page(&self, node: usize, after: &str) -> Result<Duration> {
-        let text = |pointer: &str| self.manifest.pointer(pointer)?.as_str();
-        let field = |pointer: &str| text(pointer).with_context(|| format!("no {pointer}"));
-        let mut curl = Command::new("curl");
-        curl.args(["--silent", "--fail", "--noproxy", "*", "--write-out", "\n%{time_total}"]);
-        curl.args(["--aws-sigv4", &format!("aws:amz:{}:s3", field("/region")?)]);
-        curl.args(["--user", &format!("{}:{}", field("/access_key")?, field("/secret_key")?)]);
-        curl.args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]);
-        let endpoint = field(&format!("/nodes/{node}/s3"))?;
-        curl.arg(format!("{endpoint}/bench?list-type=2&start-after={after}"));
+        let mut curl = self.curl(node, &format!("bench?list-type=2&start-after={after}"))?;
+        curl.args(["--write-out", "\n%{time_total}"]);
         let output = String::from_utf8(curl.output().context("this needs curl")?.stdout)?;
         let (page, seconds) = output.rsplit_once('\n').context("curl gave no time")?;
         ensure!(page.matches("<Key>").count() == 1000, "no full page came after {after}");
         Ok(Duration::try_from_secs_f64(seconds.parse()?)?)
+    }
+
+    /// Sends an S3 PUT, as of a bucket or one of its settings.
+    pub fn put(&self, path: &str, body: &str) -> Result<()> {
+        let mut curl = self.curl(0, path)?;
+        let output = curl.args(["--request", "PUT", "--data-raw", body]).output();
+        let output = output.context("this needs curl")?;
+        ensure!(output.status.success(), "PUT /{path}: {}", output.stdout.escape_ascii());
+        Ok(())
+    }
+
+    /// A signed request to a node.
+    fn curl(&self, node: usize, path: &str) -> Result<Command> {
+        let (access_key, secret_key) = (self.field("/access_key")?, self.field("/secret_key")?);
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--fail-with-body", "--noproxy", "*"]);
+        curl.args(["--aws-sigv4", &format!("aws:amz:{}:s3", self.field("/region")?)]);
+        curl.args(["--user", &format!("{access_key}:{secret_key}")]);
+        curl.args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD"]);
+        curl.arg(format!("{}/{path}", self.field(&format!("/nodes/{node}/s3"))?));
+        Ok(curl)
+    }
+
+    /// A text from its `cluster.json`.
+    pub fn field(&self, pointer: &str) -> Result<&str> {
+        let text = self.manifest.pointer(pointer).and_then(Value::as_str);
+        text.with_context(|| format!("no {pointer}"))
     }
 
     /// That of a node's admin endpoint.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::Result;
 use rustix::process::Signal;
 
+use super::features::Targets;
 use super::{Setting, series};
 use crate::bench::Verdict;
 use crate::bench::ageing::Stock;
@@ -25,6 +26,7 @@ pub struct Trial<'a> {
     pub setting: &'a Setting,
     pub cluster: &'a Cluster<'a>,
     pub stock: &'a Stock<'a>,
+    pub targets: &'a Targets<'a>,
     /// Says where the disks' time goes for a period, given how many nodes can be asked.
     pub watch: &'a dyn Fn(Duration, usize) -> Result<Vec<Verdict>>,
 }
@@ -159,7 +161,7 @@ impl Trial<'_> {
             Verdict::figure("% live over them", percents(Setting::percent_live)),
             Verdict::figure("% free over them", percents(Setting::percent_free)),
         ];
-        large.into_iter().chain(figures).collect()
+        large.into_iter().chain(self.targets.verdicts(samples)).chain(figures).collect()
     }
 
     fn surge(&self, rate: usize, usual_rate: usize) -> Result<Vec<Verdict>> {
