@@ -16,11 +16,11 @@ const TARGETS: [&str; 10] = [
     "--rate 284 --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8",
     "--rate 210 --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8 --load-options=--popularity=uniform",
     "--rate 70,85 --flash-log-percent 1 --sizes 32KiB..1MiB --load-options=--popularity=uniform",
-    "--rate 142 --nodes 12 --disk-gib 4 --full 70 --kill",
-    "--rate 190 --nodes 12 --disk-gib 4 --full 70 --kill --flash-log-percent 1",
-    "--rate 220 --nodes 12 --disk-gib 4 --full 70 --kill --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8",
-    "--rate 170 --nodes 12 --disk-gib 4 --full 70 --kill --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8 --load-options=--popularity=uniform",
-    "--rate 70 --nodes 12 --disk-gib 4 --full 70 --kill --flash-log-percent 1 --sizes 32KiB..1MiB --load-options=--popularity=uniform",
+    "--rate 142 --nodes 12 --disk-gib 4 --full 70 --age-turnovers 4.5 --kill",
+    "--rate 190 --nodes 12 --disk-gib 4 --full 70 --age-turnovers 4.5 --kill --flash-log-percent 1",
+    "--rate 220 --nodes 12 --disk-gib 4 --full 70 --age-turnovers 4.5 --kill --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8",
+    "--rate 170 --nodes 12 --disk-gib 4 --full 70 --age-turnovers 4.5 --kill --flash-log-percent 1 --cache-percent 0.5 --flash-percent 8 --load-options=--popularity=uniform",
+    "--rate 70 --nodes 12 --disk-gib 4 --full 70 --age-turnovers 4.5 --kill --flash-log-percent 1 --sizes 32KiB..1MiB --load-options=--popularity=uniform",
 ];
 
 #[derive(clap::Args)]

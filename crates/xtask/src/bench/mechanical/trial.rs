@@ -143,7 +143,9 @@ impl Trial<'_> {
         let gained_mb =
             |name| (sum(&samples[seconds], name, "") - sum(&samples[0], name, "")) / 1e6;
         let put_mb = report.figure("/megabytes_written_per_second") * seconds as f64;
-        let moved = gained_mb("disk_moved_bytes") / (COPIES * put_mb);
+        let [moved, logged, cached] =
+            ["disk_moved_bytes", "disk_flash_log_written_bytes", "flash_written_bytes"]
+                .map(|name| gained_mb(name) / (COPIES * put_mb));
         let measured = setting.settle_seconds as usize..usize::MAX;
         let quantile = |timing, share| report.quantile_ms(timing, measured.clone(), share);
         let medians = ["get_first_byte", "small_put", "large_put"].map(|it| quantile(it, 0.5));
@@ -153,6 +155,10 @@ impl Trial<'_> {
         let figures = [
             Verdict::figure("medians of gets, puts, larger puts, ms", series(&medians)),
             Verdict::figure("bytes moved for each byte put", format!("{moved:.2}")),
+            Verdict::figure(
+                "bytes written to flash for each, as log+cache",
+                format!("{logged:.2}+{cached:.2}"),
+            ),
             Verdict::figure("MB copied between disks", format!("{:.0}", gained_mb("copied_bytes"))),
             Verdict::figure(
                 "turnovers of the spare room",
