@@ -30,3 +30,12 @@ fn haproxy() {
 fn nginx() {
     serves_signed_requests_through_a_nodes_death(Balancer::nginx);
 }
+
+#[test]
+fn both_let_a_download_pause_for_as_long_as_a_node_does() {
+    let seconds = cairn_s3::Config::default().download_stall_timeout_s;
+    let haproxy = include_str!("../../../../deploy/haproxy.cfg");
+    let nginx = include_str!("../../../../deploy/nginx.conf");
+    assert!(haproxy.contains(&format!("\n    timeout client {seconds}s\n")));
+    assert!(nginx.contains(&format!("\n    send_timeout {seconds}s;\n")));
+}
