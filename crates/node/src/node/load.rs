@@ -105,14 +105,16 @@ impl Node {
             ("backlog_wait_seconds", "The mean wait of reads in a backlog, or 0", reads.backlog_wait(now).as_secs_f64()),
             ("transfer_bytes", "Memory that bodies on their way hold", self.transfers.used() as f64),
             ("longest_disk_queue_bytes", "Calls that wait for one disk", disk_queue_bytes.unwrap_or(0) as f64),
-            ("avoided_disks", "Disks whose circuit breaker has tripped", self.avoided_disks() as f64),
+            ("avoided_disks", "Disks that requests have lately gone around", self.avoided_disks() as f64),
             ("background_threads", "Threads' worth of time for background work", self.cpu_throttle.allowed_threads()),
         ]
     }
 
     fn avoided_disks(&self) -> usize {
         let map = self.map();
-        map.disks().filter(|it| !it.partitions.is_empty() && self.health.is_avoided(it.id)).count()
+        map.disks()
+            .filter(|it| !it.partitions.is_empty() && self.health.is_avoided(it.id, self.now()))
+            .count()
     }
 
     /// Logs when each control loop starts and stops acting. It never ends.

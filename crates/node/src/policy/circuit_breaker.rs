@@ -41,6 +41,12 @@ impl CircuitBreaker {
         self.tripped_at_us.load(Relaxed) != 0
     }
 
+    /// Whether it has tripped, or let a trial through, within `time`. If not, nobody has wanted the disk.
+    pub fn has_acted_within(&self, time: Duration, now: Instant) -> bool {
+        let since = self.tripped_at_us.load(Relaxed);
+        since != 0 && nonzero_us(now).saturating_sub(since) < time.as_micros() as u64
+    }
+
     /// Whether to rely on the disk now. A tripped breaker allows one trial in each `cooldown`, so
     /// that a dead disk delays that request only.
     pub fn allows_request(&self, now: impl FnOnce() -> Instant, cooldown: Duration) -> bool {
@@ -69,5 +75,16 @@ mod tests {
         assert_eq!([0, 1, 1].map(allows_at), [false, true, false]);
         breaker.reset();
         assert!(allows_at(1));
+    }
+
+    #[test]
+    fn a_breaker_that_nobody_asks_does_not_count_as_acting() {
+        let (breaker, second) = (CircuitBreaker::default(), Duration::from_secs(1));
+        let has_acted_at = |at| breaker.has_acted_within(second * 10, Instant(second * at));
+        assert!(!has_acted_at(0));
+        breaker.trip(Instant::default());
+        assert_eq!([9, 11].map(has_acted_at), [true, false]);
+        breaker.allows_request(|| Instant(second * 11), second);
+        assert!(has_acted_at(12));
     }
 }

@@ -100,11 +100,13 @@ impl DiskHealth {
         allows(Cost::Memory) && (cost == Cost::Memory || allows(cost))
     }
 
-    /// Whether any of the breakers of `disk` has tripped.
-    pub fn is_avoided(&self, disk: DiskId) -> bool {
+    /// Whether any of the breakers of `disk` has acted lately. That for streams stays tripped until the
+    /// next stream, however well the disk answers all else.
+    pub fn is_avoided(&self, disk: DiskId, now: Instant) -> bool {
+        const LATELY: Duration = Duration::from_secs(30);
         [Cost::Memory, Cost::Disk, Cost::Stream]
             .iter()
-            .any(|&it| self.breaker(disk, it).is_tripped())
+            .any(|&it| self.breaker(disk, it).has_acted_within(LATELY, now))
     }
 
     /// Notes an answer, which also resets the breaker.
