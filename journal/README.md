@@ -73,6 +73,8 @@ that passed all its tests could still lose data.
 | [Taking in a large body](s3-bodies.md) | Large bodies are hashed on another thread, and all of a node's puts share one budget for running ahead. |
 | [What real clients found](s3-real-clients.md) | Five faults that the frontend's own tests had missed. Real clients now run with the tests. |
 | [Ignoring what S3 ignores](ignoring-what-s3-ignores.md) | The guard now refuses only what S3 would do, and conditions, checksums, locks and encryption. Ceph's s3-tests went from 1 to 240 of 249. |
+| [Ordinary requests that were refused](ordinary-requests.md) | Other clients' spellings of checksums, dates, signatures and policies. Ceph's s3-tests passes 506 of all 838. |
+| [A fleet without restarts](a-fleet-without-restarts.md) | A node tries a new secret on its peers before it takes it up. Names are looked up once, and a repeated `create-key` shows no secret. |
 | [Attacking the front door](attacking-the-front-door.md) | An independent check of the new guard, date marks and tags on buckets. An outage, a wrong answer and five misread requests, all mended. |
 | [Versioning through S3](versioning-through-s3.md) | Only an owner destroys an old version, and old versions are never public. A check of rights in the frontend alone lost a race with suspending. |
 | [Only an operator moves the time](only-an-operator-moves-the-time.md) | No leap is believed. A second count, which takes in outages, keeps puts going and bounds default retentions. |

@@ -88,9 +88,10 @@ pub fn whole_seconds(time_ms: u64) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_secs(time_ms / 1000)
 }
 
-/// A date as HTTP writes it.
+/// A date as HTTP writes it, or with a day of one digit, as older Java SDKs do.
 pub fn date(text: &str) -> Option<SystemTime> {
-    httpdate::parse_http_date(text).ok()
+    let parse = |text: &str| httpdate::parse_http_date(text).ok();
+    parse(text).or_else(|| parse(&text.replacen(", ", ", 0", 1)))
 }
 
 /// A stored time for a header.

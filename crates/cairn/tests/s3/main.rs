@@ -90,6 +90,11 @@ fn below_level_3_a_key_with_a_zero_byte_gets_no_version() {
 }
 
 #[test]
+fn other_spellings_of_ordinary_requests_mean_the_same() {
+    run("spellings.Spellings", &cluster(&["--disks", "1"]));
+}
+
+#[test]
 fn no_request_within_the_stated_limits_is_refused() {
     run("ordinary.WithinLimits", &cluster(&["--disks", "1"]));
 }

@@ -14,7 +14,7 @@ use s3s::{S3Error, S3Result, s3_error};
 
 use super::operation::{Input, OPERATIONS, Operation, Target, selected_on};
 use super::query::{Query, is_header};
-use super::sigv2;
+use super::{sigv2, unbuilt};
 use crate::checksum::Algorithm;
 use crate::metadata::USER_PREFIX;
 use crate::object_lock::{BYPASS, LEGAL_HOLD};
@@ -99,6 +99,13 @@ impl Operation {
         for name in passed_over {
             headers.remove(name);
         }
+        // `s3s` reads these again, and knows only one way to write a date.
+        for (_, value) in headers.iter_mut().filter(|it| it.0.as_str().ends_with("modified-since"))
+        {
+            if let Some(date) = value.to_str().ok().and_then(text::date) {
+                *value = text::header_value(httpdate::fmt_http_date(date));
+            }
+        }
         Ok(())
     }
 
@@ -144,11 +151,9 @@ impl Operation {
             "if-range" => Verdict::kept_if(self.is_read()),
             "x-amz-sdk-checksum-algorithm" => Verdict::kept_if(is_algorithm()),
             "x-amz-checksum-algorithm" if has_body => Verdict::kept_if(is_algorithm()),
-            "x-amz-checksum-type" if self.input == Input::PartList => {
+            // A put has one part, and its checksum is verified whichever it is called.
+            "x-amz-checksum-type" if matches!(self.input, Input::PartList | Input::Payload) => {
                 Verdict::kept_if(matches!(value, b"FULL_OBJECT" | b"COMPOSITE"))
-            }
-            "x-amz-checksum-type" if self.input == Input::Payload => {
-                Verdict::kept_if(value == b"FULL_OBJECT")
             }
             "x-amz-decoded-content-length" | "x-amz-trailer" => Verdict::kept_if(has_body),
             LEGAL_HOLD if self.stores_headers => Verdict::Kept,
@@ -229,7 +234,7 @@ fn is_cursor(parameter: &str) -> bool {
 pub fn has_meaning(parameter: &str) -> bool {
     [sigv2::KEY, sigv2::EXPIRES, sigv2::SIGNATURE].contains(&parameter)
         || is_header(parameter)
-        || selected_on(parameter).next().is_some()
+        || (selected_on(parameter).next().is_some() && parameter != unbuilt::EVENTS)
         || OPERATIONS.iter().any(|operation| operation.parameters.contains(&parameter))
 }
 

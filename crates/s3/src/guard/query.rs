@@ -1,5 +1,8 @@
 //! A request's query.
 
+use std::borrow::Cow;
+use std::cmp::Ordering;
+
 use hyper::HeaderMap;
 use hyper::header::{EXPIRES, HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
@@ -86,9 +89,18 @@ impl Query {
 
     /// Encoded and sorted, as Signature Version 4 signs it.
     pub fn canonical(&self) -> String {
+        self.sorted_by(|a, b| a.cmp(b))
+    }
+
+    /// The same as minio-go signs it, with the values of a repeated name in the order sent.
+    pub fn canonical_by_name(&self) -> String {
+        self.sorted_by(|a, b| a[0].cmp(&b[0]))
+    }
+
+    fn sorted_by(&self, order: impl Fn(&[Cow<str>; 2], &[Cow<str>; 2]) -> Ordering) -> String {
         let mut encoded: Vec<_> =
             self.iter().map(|(name, value)| [name, value].map(encode_component)).collect();
-        encoded.sort_unstable();
+        encoded.sort_by(order);
         encoded.iter().map(|pair| pair.join("=")).collect::<Vec<_>>().join("&")
     }
 }

@@ -37,9 +37,9 @@ const MAX_TOKEN_BYTES: usize = 4 << 10;
 const DEFAULT_LIFE_S: i64 = 3600;
 const MAX_LIFE_S: i64 = 12 * 3600;
 const MAX_NAME_BYTES: usize = 64;
-/// There are no roles, so `RoleArn` means nothing.
-const PARAMETERS: [&str; 6] =
-    ["Action", "DurationSeconds", "Policy", "RoleArn", "RoleSessionName", "Version"];
+/// There are no roles, so `RoleArn` means nothing, and nor does the `ExternalId` that one may demand.
+const PARAMETERS: [&str; 7] =
+    ["Action", "DurationSeconds", "ExternalId", "Policy", "RoleArn", "RoleSessionName", "Version"];
 
 #[derive(Serialize, Deserialize)]
 pub struct Session {

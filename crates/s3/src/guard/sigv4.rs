@@ -209,9 +209,9 @@ impl<'a> Claim<'a> {
         let key = self.signing_key(secret, keys);
         // Go's SDK 1 signs `Expect` when it tries again, in either spelling, and nginx removes that.
         let spellings = if self.covers("expect") { &EXPECTS[..] } else { &EXPECTS[..1] };
-        let is_signed = |path: &str| {
+        let is_signed = |path: &str, sorted: &str| {
             spellings.iter().find_map(|expect| {
-                let request_hash = self.hash_request(path, query, expect);
+                let request_hash = self.hash_request([path, sorted], query, expect);
                 let start = [ALGORITHM, &self.timestamp, self.scope()].map(str::as_bytes);
                 signs(&key, &start, &[&hex(&request_hash)], self.signature.as_bytes())
             })
@@ -220,7 +220,12 @@ impl<'a> Claim<'a> {
         let path = self.request.uri.path();
         let recoded =
             || text::encode_path(&percent_decode_str(path).collect::<Vec<_>>()).into_owned();
-        let seed = is_signed(path).or_else(|| is_signed(&recoded())).ok_or_else(wrong_signature)?;
+        let sorted = query.canonical();
+        let seed = (is_signed(path, &sorted).or_else(|| is_signed(&recoded(), &sorted)))
+            .or_else(|| {
+                is_signed(path, &Some(query.canonical_by_name()).filter(|it| *it != sorted)?)
+            })
+            .ok_or_else(wrong_signature)?;
         Ok(self.payload_hash.starts_with("STREAMING-AWS4-HMAC").then(|| Chain {
             key,
             timestamp: self.timestamp.as_ref().into(),
@@ -239,9 +244,9 @@ impl<'a> Claim<'a> {
     }
 
     /// The hash of the canonical request, with `expect` for such a header that is signed and absent.
-    fn hash_request(&self, path: &str, query: &Query, expect: &str) -> [u8; 32] {
+    fn hash_request(&self, [path, sorted]: [&str; 2], query: &Query, expect: &str) -> [u8; 32] {
         let mut hash = Sha256::new();
-        for line in [self.request.method.as_str(), path, &query.canonical()] {
+        for line in [self.request.method.as_str(), path, sorted] {
             hash.update(line);
             hash.update("\n");
         }

@@ -6,6 +6,9 @@ use s3s::{S3Error, s3_error};
 use super::operation::{Target, selected_on};
 use super::query::Query;
 
+/// MinIO's own, which `mc watch` repeats for each kind of event. It would take a listing for none.
+pub const EVENTS: &str = "events";
+
 /// A parameter that makes a request one of S3's other operations.
 pub struct Subresource {
     parameter: &'static str,
@@ -49,6 +52,7 @@ static SUBRESOURCES: &[Subresource] = {
         setting("website", "*BucketWebsite", Missing("NoSuchWebsiteConfiguration")),
         on(Bucket, "abac", "*BucketAbac"),
         on(Bucket, "default-storage-class", "*BucketDefaultStorageClass"),
+        on(Bucket, EVENTS, "ListenBucketNotification"),
         on(Bucket, "metadataAnnotationTable", "UpdateBucketMetadataAnnotationTableConfiguration"),
         on(Bucket, "metadataConfiguration", "*BucketMetadataConfiguration"),
         on(Bucket, "metadataInventoryTable", "UpdateBucketMetadataInventoryTableConfiguration"),

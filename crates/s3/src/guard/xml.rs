@@ -186,8 +186,11 @@ fn is_named(element: &BytesStart<'_>, name: &str) -> bool {
     element.name().as_ref() == name.as_bytes()
 }
 
+/// Tags in CreateBucket must get this code, and not 501: only then does OpenTofu set them afterwards.
 fn misplaced_in((name, children): Container) -> S3Error {
-    s3_error!(MalformedXML, "{name} may hold only these elements: {}", children.join(", "))
+    let is_creation = name == "CreateBucketConfiguration";
+    let advice = if is_creation { "; give a bucket its tags with PutBucketTagging" } else { "" };
+    s3_error!(MalformedXML, "{name} may hold only these elements: {}{advice}", children.join(", "))
 }
 
 fn malformed() -> S3Error {

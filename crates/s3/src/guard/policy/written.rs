@@ -36,6 +36,19 @@ struct WrittenStatement {
     condition: Option<Fields<Fields<List<Scalar>>>>,
 }
 
+impl WrittenStatement {
+    /// Catalogs such as Lakekeeper add that to a session's policy. Here it allows nothing.
+    fn only_allows_kms(&self) -> bool {
+        let actions = match &self.action {
+            List::Many(all) => all.as_slice(),
+            List::One(one) => std::slice::from_ref(one),
+        };
+        self.effect == Effect::Allow
+            && !actions.is_empty()
+            && actions.iter().all(|it| it.starts_with("kms:"))
+    }
+}
+
 fn not_null<'de, D: Deserializer<'de>, T: Deserialize<'de>>(
     json: D,
 ) -> Result<Option<T>, D::Error> {
@@ -155,13 +168,14 @@ pub fn statements(json: &str, holder: Holder) -> Result<Vec<Statement>, String> 
     // Not through `Value`, which keeps only the last of a field that is repeated.
     let InBraces::<WrittenPolicy>(written) =
         serde_json::from_str(json).map_err(|it| it.to_string())?;
-    let written = match written.statement.get() {
+    let written: Result<Vec<InBraces<WrittenStatement>>, _> = match written.statement.get() {
         many if many.starts_with('[') => serde_json::from_str(many),
         one => serde_json::from_str(one).map(|it| vec![it]),
     };
     written
         .map_err(|it| it.to_string())?
         .into_iter()
+        .filter(|InBraces(it)| !(holder == Holder::Session && it.only_allows_kms()))
         .map(|InBraces(it)| statement(it, holder))
         .collect()
 }
@@ -188,20 +202,25 @@ fn statement(written: WrittenStatement, holder: Holder) -> Result<Statement, Str
             return Err(format!("{operator:?} compares nothing"));
         }
         for (key, values) in keys {
-            let values = values.into_vec().into_iter().map(Scalar::into_text).collect();
+            let values = values.into_vec().into_iter().map(|it| unescape(&it.into_text()));
+            let values = values.collect::<Result<_, _>>()?;
             conditions.push(Condition::new(&operator, &key, values)?);
         }
     }
     let actions = written.action.into_vec().into_iter().map(|it| it.to_ascii_lowercase());
     let resources = written.resource.into_vec().into_iter();
-    let statement = Statement {
+    Ok(Statement {
         effect: written.effect,
         actions: actions.map(|it| without("s3:", it)).collect::<Result<_, _>>()?,
-        resources: resources.map(|it| without(ARN, it)).collect::<Result<_, _>>()?,
+        resources: resources.map(|it| without(ARN, unescape(&it)?)).collect::<Result<_, _>>()?,
         conditions,
-    };
-    if statement.names().any(|it| it.contains("${")) {
-        return Err("variables are not implemented; write their values".into());
+    })
+}
+
+/// IAM writes a dollar sign as `${$}`.
+fn unescape(name: &str) -> Result<String, String> {
+    if name.split("${$}").any(|it| it.contains("${")) {
+        return Err("of variables, only ${$} is implemented; write their values".into());
     }
-    Ok(statement)
+    Ok(name.replace("${$}", "$"))
 }
