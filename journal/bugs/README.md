@@ -397,6 +397,8 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`status` blames lost writes for a divergence, and does not explain a damaged `settled.N`](status-gives-the-wrong-cause.md) | fixed |
 | [`status` says to replace every disk on a full file system](status-says-to-replace-disks-on-a-full-file-system.md) | fixed |
 | [Ten faults of the console](ten-faults-of-the-console.md) | fixed |
+| [The console cannot undo a delete, and misreports a drain](the-console-cannot-undo-and-misreports-a-drain.md) | fixed |
+| [The access log does not say what an admin token did](the-log-does-not-say-what-a-token-did.md) | fixed |
 | [With two clocks in reach, a wrong one prolongs a maintenance](two-clocks-prolong-a-maintenance.md) | fixed |
 | [Below feature level 3, one clock that is ahead and one node away stop all puts](one-clock-stops-puts-in-the-upgrade.md) | **open** |
 | [All puts stop if the nodes start with clocks ahead that are then put right](a-start-with-clocks-ahead-stops-puts.md) | **open** |

@@ -86,13 +86,8 @@ async fn answer(
     }
     let page = page(&daemon, search).await.map_err(unavailable)?;
     let deeds = page.found.iter().filter_map(|(it, failure)| {
-        Some(Deed {
-            verb: Some(format!("{}{}", verb?, failure.as_ref().map_or("", |_| " (failed)"))),
-            bucket: Some(it.bucket.clone()),
-            object: Some(it.key.clone()),
-            version_id: Some(it.version_id.clone()),
-            ..Deed::default()
-        })
+        let verb = format!("{}{}", verb?, failure.as_ref().map_or("", |_| " (failed)"));
+        Some(Deed::on_version(&verb, &it.bucket, &it.key, &it.version_id))
     });
     Ok((Extension(deeds.collect()), Json(page)))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::put;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use cairn_cipher::MasterId;
 use cairn_cluster::{Coordinator, ListQuery, ListedVersion, key};
 use cairn_map::{Bucket, Map, Setting};
@@ -16,8 +16,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use super::objects::{clients_bucket, refused};
+use super::token::Deeds;
 use super::{Answer, Shared, unavailable};
 use crate::daemon::Daemon;
+use crate::daemon::audit::Deed;
 
 /// A put takes a [`Step`].
 pub const PATH: &str = "/v1/encryption";
@@ -66,7 +68,7 @@ pub struct Inspected {
 
 /// These need the token.
 pub(super) fn routes() -> Router<Arc<Daemon>> {
-    Router::new().route(PATH, put(take))
+    Router::new().route(PATH, put(answer))
 }
 
 /// All but the cluster's own.
@@ -83,7 +85,30 @@ fn conflict(why: String) -> (StatusCode, String) {
     (StatusCode::CONFLICT, why + "\n")
 }
 
-async fn take(State(daemon): Shared, Json(step): Json<Step>) -> Answer<Json<Value>> {
+impl Step {
+    /// By the name of the command that takes it.
+    fn deed(&self) -> Deed {
+        match self {
+            Self::Rotate | Self::Rewrap { .. } => Deed::of_command("rotate-master-key", None, None),
+            Self::SetKeyDepth { bucket, .. } => {
+                Deed::of_command("set-key-depth", Some(bucket), None)
+            }
+            Self::Save { .. } => Deed::of_command("save-folder-keys", None, None),
+            Self::Restore(_) => Deed::of_command("restore-folder-keys", None, None),
+            Self::Inspect { folder, .. } | Self::Empty(folder) | Self::EraseKeys(folder) => {
+                Deed::of_command("erase-folder", Some(&folder.bucket), Some(&folder.folder))
+            }
+        }
+    }
+}
+
+async fn answer(State(daemon): Shared, Json(step): Json<Step>) -> (Deeds, Answer<Json<Value>>) {
+    let mut deeds = vec![step.deed()];
+    let outcome = take(&daemon, step, &mut deeds).await;
+    (Extension(deeds), outcome)
+}
+
+async fn take(daemon: &Arc<Daemon>, step: Step, deeds: &mut Vec<Deed>) -> Answer<Json<Value>> {
     let keys = daemon.keys().map_err(unavailable)?;
     let coordinator = daemon.host().map_err(unavailable)?.coordinator();
     Ok(Json(match step {
@@ -109,7 +134,7 @@ async fn take(State(daemon): Shared, Json(step): Json<Step>) -> Answer<Json<Valu
             json!(restored.map_err(refused_by_s3)?.into_iter().filter(|&it| it).count())
         }
         Step::Inspect { folder, after } => json!(folder.inspect(coordinator, after).await?),
-        Step::Empty(folder) => json!(folder.delete_some(coordinator).await?),
+        Step::Empty(folder) => json!(folder.delete_some(coordinator, deeds).await?),
         Step::EraseKeys(folder) => json!(folder.erase_keys(coordinator, keys).await?),
     }))
 }
@@ -186,7 +211,11 @@ impl Folder {
         })
     }
 
-    async fn delete_some(&self, coordinator: &Arc<Coordinator>) -> Answer<usize> {
+    async fn delete_some(
+        &self,
+        coordinator: &Arc<Coordinator>,
+        deeds: &mut Vec<Deed>,
+    ) -> Answer<usize> {
         let (bucket, query) = (self.bucket(coordinator).await?, self.query(DELETED_AT_ONCE));
         let uploads = coordinator
             .registers
@@ -203,6 +232,9 @@ impl Folder {
             .await
             .map_err(refused)?
             .entries;
+        deeds.extend(versions.iter().map(|(name, it)| {
+            Deed::on_version("erase-folder", &self.bucket, name, it.info.version_id)
+        }));
         // The deletes of one name would only wait for each other.
         let names =
             Vec::from_iter(versions.chunk_by(|one, next| one.0 == next.0).map(<[_]>::to_vec));

@@ -217,13 +217,9 @@ async fn command(
 ) -> Answer<(token::Deeds, Answer<Json<Done>>)> {
     let malformed = |error| (StatusCode::UNPROCESSABLE_ENTITY, format!("{error}\n"));
     let command = parse_command(&given).map_err(malformed)?;
-    let first_of = |names: &[&str]| names.iter().find_map(|it| Some(given[it].as_str()?.into()));
-    let deed = Deed {
-        verb: first_of(&["command"]),
-        bucket: first_of(&["bucket"]),
-        object: first_of(&["id", "name", "node", "zone"]),
-        ..Deed::default()
-    };
+    let text = |name: &str| given[name].as_str();
+    let object = ["id", "name", "node", "zone"].into_iter().find_map(text);
+    let deed = Deed::of_command(text("command").unwrap_or_default(), text("bucket"), object);
     Ok((Extension(vec![deed]), carry_out(daemon, &token, command).await))
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::put;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use cairn_cluster::feed::{Backlog, ResyncCursor, TargetState};
 use cairn_cluster::{Error, Host, ProposeError};
 use cairn_map::{Change, Level, Map, Target, Topic};
@@ -17,7 +17,9 @@ use serde_json::{Value, json};
 
 use super::objects::refused;
 use super::status::NODES_AT_ONCE;
+use super::token::Deeds;
 use super::{Answer, Shared, unavailable};
+use crate::daemon::audit::Deed;
 use crate::daemon::{AdminCall, Daemon};
 use crate::targets::{Address, arn, check_name};
 
@@ -63,14 +65,23 @@ pub struct TargetStatus {
 
 /// These need the token.
 pub(super) fn routes() -> Router<Arc<Daemon>> {
-    Router::new().route(PATH, put(take))
+    Router::new().route(PATH, put(answer))
 }
 
 fn bad(why: impl std::fmt::Display) -> (StatusCode, String) {
     (StatusCode::BAD_REQUEST, format!("{why}\n"))
 }
 
-async fn take(State(daemon): Shared, Json(step): Json<Step>) -> Answer<Json<Value>> {
+async fn answer(State(daemon): Shared, Json(step): Json<Step>) -> (Deeds, Answer<Json<Value>>) {
+    let (verb, name) = match &step {
+        Step::Add { name, .. } => ("add-target", name),
+        Step::Remove { name } => ("remove-target", name),
+        Step::Resync { name, .. } => ("resync", name),
+    };
+    (Extension(vec![Deed::of_command(verb, None, Some(name))]), take(daemon, step).await)
+}
+
+async fn take(daemon: Arc<Daemon>, step: Step) -> Answer<Json<Value>> {
     let host = daemon.host().map_err(unavailable)?;
     let map = host.coordinator().current_map().await.map_err(refused)?;
     map.require_level(Level::FOURTH).map_err(bad)?;

@@ -54,6 +54,19 @@ pub struct Deed {
     pub added_marker: Option<String>,
 }
 
+impl Deed {
+    /// That of a command, with the bucket and the other thing that it names.
+    pub fn of_command(verb: &str, bucket: Option<&str>, object: Option<&str>) -> Self {
+        let (bucket, object) = (bucket.map(String::from), object.map(String::from));
+        Self { verb: Some(verb.into()), bucket, object, ..Self::default() }
+    }
+
+    /// What it does to one version.
+    pub fn on_version(verb: &str, bucket: &str, key: &str, id: impl ToString) -> Self {
+        Self { version_id: Some(id.to_string()), ..Self::of_command(verb, Some(bucket), Some(key)) }
+    }
+}
+
 /// A request to the admin port. Of its query, only what names an object is kept.
 pub fn of_admin(
     (method, uri): (&Method, &Uri),

@@ -74,6 +74,14 @@ class AuditTrail(WithALog):
             self.assertEqual(self.lines(1, "bucket object", operation="Expire", version_id=id)[0], [self.bucket, "é"])
         self.assertTrue(self.lines(1, "added_marker", operation="Expire", version_id=None)[0][0])
 
+    def test_the_erasure_of_a_folder_names_each_version(self):
+        ids = [self.version("ann/a"), self.version("ann/a"), self.s3.delete_object(**self.at("ann/a"))["VersionId"]]
+        for words in ["set-key-depth", self.bucket, "1"], ["erase-folder", self.bucket, "ann/"]:
+            subprocess.run([os.environ["CAIRN"], "admin", "--yes", *words], check=True, capture_output=True)
+        self.assertEqual(self.of("Admin /v1/encryption set-key-depth", 1, "status"), [[200]])
+        lines = self.lines(3, "version_id status", operation="Admin /v1/encryption erase-folder", bucket=self.bucket, object="ann/a")
+        self.assertCountEqual(lines, [[it, 200] for it in ids])
+
     def test_a_form_names_its_key(self):
         key = Key(WRITE, self.bucket)
         form = key.client(config=Config(signature_version="s3v4")).generate_presigned_post(self.bucket, "from a form")

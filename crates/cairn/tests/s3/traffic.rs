@@ -16,7 +16,7 @@ fn the_access_log_says_who_read_or_deleted_any_version() {
     let settings =
         ["access_log_dir=access", "cluster.lifecycle_day=1s", "s3.trusted_proxies=[\"127.0.0.2\"]"];
     let options = Vec::from_iter(settings.into_iter().flat_map(|it| ["--set", it]));
-    run("traffic.AuditTrail", &cluster(&[&["--disks", "1"], &options[..]].concat()));
+    run_with_cairn("traffic.AuditTrail", &cluster(&[&["--disks", "1"], &options[..]].concat()));
 }
 
 #[test]
