@@ -225,6 +225,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`put-back` fills another tenant's bucket of the same name](put-back-fills-anothers-bucket.md) | fixed |
 | [`put-back` makes an old version current if the newest was damaged](put-back-hides-a-damaged-newest-version.md) | fixed |
 | [`put-back` never names a delete, if its key needs a flag](put-back-never-names-a-delete.md) | fixed |
+| [An import swaps a marker and the put that it raced](an-import-swaps-a-marker-and-a-put.md) | fixed |
 
 ## Hangs, crashes, and healing that never ends
 

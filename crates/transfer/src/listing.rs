@@ -1,5 +1,6 @@
 //! A bucket's keys in order, each with all its versions.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
@@ -12,6 +13,9 @@ use crate::bucket::{Bucket, Request};
 use crate::error::{Error, Result, retry};
 use crate::headers::NULL;
 use crate::xml::Element;
+
+/// Whom every release of Cairn lists as the owner of everything.
+const CAIRNS_OWNER: &str = "cairn";
 
 /// A version or a delete marker.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -129,22 +133,7 @@ impl<'a> Listing<'a> {
             _ => return Err(malformed("a listing does not say where it goes on")),
         };
 
-        let (mut rows, mut earliest) = (Vec::new(), HashMap::new());
-        for row in &page.children {
-            if ["Contents", "Version", "DeleteMarker"].contains(&row.name.as_str()) {
-                let time = parse_time(row.text("LastModified"));
-                let time = time.map_err(|_| malformed("a date in a listing"))?;
-                // Two puts that have raced may be dated the other way round, and must keep their order.
-                let place = earliest.entry((row.text("Key"), &row.name)).or_insert(time);
-                *place = time.min(*place);
-                rows.push((*place, time, row));
-            }
-        }
-        // Some stores list markers apart from versions. Among equal dates, the order is the answer's.
-        rows.sort_by_key(|&(place, _, row)| {
-            (row.text("IsLatest") != "true", std::cmp::Reverse(place))
-        });
-        for (_, time, row) in rows {
+        for (time, row) in newest_first(page).map_err(|_| malformed("a date in a listing"))? {
             let key = decode(row.text("Key"))?;
             if key <= self.last_taken || !key.starts_with(self.prefix) {
                 return Err(malformed(&format!("a listing has the key {key:?} out of its order")));
@@ -161,6 +150,34 @@ impl<'a> Listing<'a> {
     }
 }
 
+/// The rows of a page with their dates, each key's from its newest to its oldest.
+///
+/// Writes that have raced may be dated the other way round, so the page's order comes first. But some
+/// stores list markers apart from versions, and then only the dates can place them.
+fn newest_first(
+    page: &Element,
+) -> std::result::Result<Vec<(OffsetDateTime, &Element)>, &'static str> {
+    let is_row = |it: &&Element| ["Contents", "Version", "DeleteMarker"].contains(&&*it.name);
+    let mut kinds = HashMap::<_, Vec<_>>::new();
+    for row in page.children.iter().filter(is_row) {
+        kinds.entry(row.text("Key")).or_default().push(&row.name);
+    }
+    kinds.values_mut().for_each(Vec::dedup);
+
+    let (mut rows, mut earliest) = (Vec::new(), HashMap::new());
+    for row in page.children.iter().filter(is_row) {
+        let (key, time) = (row.text("Key"), parse_time(row.text("LastModified"))?);
+        let is_cairns = row.all("Owner").any(|it| it.text("ID") == CAIRNS_OWNER);
+        let may_be_apart = !is_cairns && kinds[key].len() <= 2;
+        let place = earliest.entry((key, may_be_apart.then_some(&row.name))).or_insert(time);
+        *place = time.min(*place);
+        rows.push((*place, time, row));
+    }
+    // Among equal places, the order is the page's.
+    rows.sort_by_key(|&(place, _, row)| (row.text("IsLatest") != "true", Reverse(place)));
+    Ok(rows.into_iter().map(|(_, time, row)| (time, row)).collect())
+}
+
 pub fn bare_etag(etag: &str) -> String {
     etag.trim_matches('"').into()
 }
@@ -168,4 +185,47 @@ pub fn bare_etag(etag: &str) -> String {
 pub fn parse_time(text: &str) -> std::result::Result<OffsetDateTime, &'static str> {
     OffsetDateTime::parse(text, &Rfc3339)
         .map_err(|_| "give a time with its zone, such as 2027-01-08T09:30:00Z")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The ids in their order, of a page whose rows are an id and a second. Markers' ids begin with `m`.
+    fn order(owner: &str, rows: &[(&str, u8)]) -> Vec<String> {
+        let row = |&(id, second): &(&str, u8)| {
+            let kind = if id.starts_with('m') { "DeleteMarker" } else { "Version" };
+            format!(
+                "<{kind}><Key>k</Key><VersionId>{id}</VersionId><IsLatest>{}</IsLatest>\
+                 <LastModified>2027-01-10T17:12:{second:02}Z</LastModified>\
+                 <Owner><ID>{owner}</ID></Owner></{kind}>",
+                id == "top"
+            )
+        };
+        let page = format!("<Page>{}</Page>", String::from_iter(rows.iter().map(row)));
+        let page = Element::parse(page.as_bytes()).unwrap();
+        newest_first(&page).unwrap().iter().map(|(_, row)| row.text("VersionId").into()).collect()
+    }
+
+    #[test]
+    fn a_marker_that_raced_a_put_keeps_its_place_whatever_its_date() {
+        for owner in ["cairn", "another"] {
+            assert_eq!(order(owner, &[("top", 3), ("m", 2), ("v", 3)]), ["top", "m", "v"]);
+        }
+        assert_eq!(order("cairn", &[("top", 5), ("v", 2), ("m", 3)]), ["top", "v", "m"]);
+    }
+
+    #[test]
+    fn markers_that_may_be_listed_apart_are_placed_by_their_dates() {
+        let versions_first = [("top", 9), ("v", 3), ("m1", 5), ("m2", 1)];
+        let markers_first = [("m1", 5), ("m2", 1), ("top", 9), ("v", 3)];
+        for rows in [versions_first, markers_first] {
+            assert_eq!(order("another", &rows), ["top", "m1", "v", "m2"]);
+        }
+    }
+
+    #[test]
+    fn puts_that_raced_keep_their_order() {
+        assert_eq!(order("another", &[("top", 9), ("v1", 2), ("v2", 3)]), ["top", "v1", "v2"]);
+    }
 }
