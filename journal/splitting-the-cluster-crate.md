@@ -37,10 +37,11 @@ Measured by the review on its own split of 13063706, once each, in processor sec
 
 With the split, the whole workspace and all its tests took 56 processor minutes to build at `opt-level = 1`, dependencies included. At level 0 the workspace's own crates took 12, and scenes then ran 2.5 times as long.
 
-## Two more crates, and the seams
+## Four more crates, and the seams
 
 With this release's features `s3` had grown to 16,600 lines outside its tests, and `upkeep` to 15,500. Each gave up the part that imported least from the rest.
 `port` took the listener and the accounts of clients, which the admin port uses too (1,700 lines). `housekeeping` took repairs, sweeps and lifecycle passes (1,300). That part had been called "maintenance", which is also an operator's planned work.
+The operator's tools then took `cairn` past the limit too. It gave up `process` and `targets`, which imported one function from the rest.
 Taking encryption out of `s3` was considered and not tried: it imports the records, the envelopes and the errors. The digests of seeds 7 to 26 of `cluster` and of `lifecycle` were the same before and after.
 
 `Coordinator` no longer dereferences to `Registers`, so 271 uses now name the layer. `missing_docs` is denied again. Of the 594 items that lacked a comment, 287 got one.

@@ -12,7 +12,7 @@ Kind: security. Status: fixed. Found by: the review of commit 13e223f.
 
 ## Fix
 
-`rustls` and `s3s` are silent underneath whatever `CAIRN_LOG` says, unless it names them (`cairn/src/system.rs`). One failed request in ten seconds is a warning, with the total so far.
+`rustls` and `s3s` are silent underneath whatever `CAIRN_LOG` says, unless it names them (`process/src/system.rs`). One failed request in ten seconds is a warning, with the total so far.
 
 Attacked: staged gets of an object that is damaged beyond its first window. Each wrote a warning of its own, with the key. They are now limited in the same way.
 While a restored registry was behind the disks, each write of a newer key logged an error. That too is now one in ten seconds.

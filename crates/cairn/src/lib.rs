@@ -8,22 +8,19 @@ mod config;
 mod daemon;
 mod dev;
 mod founding;
-mod huge_pages;
-mod log_queue;
 mod manifest;
-mod nap;
 mod node;
 mod offline;
 mod operator;
 mod remote_registry;
 mod secrets;
 mod setup;
-mod signals;
-mod system;
-mod targets;
 
 use std::io::Write;
 use std::process::ExitCode;
+
+use cairn_process::{huge_pages, log_queue, nap, signals, system};
+use cairn_targets as targets;
 
 pub use admin::api::{
     Command, DiskState, DiskStatus, Done, KeyStatus, NodeJobs, NodeStatus, Status, Target,

@@ -1,13 +1,13 @@
 //! Making secrets, and keeping them in files that strangers cannot read.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use cairn_map::AccessKey;
 use cairn_net::{Credentials, Secret};
+pub use cairn_process::system::write_private;
 use rand::distr::{Alphanumeric, SampleString};
 use serde::de::DeserializeOwned;
 
@@ -48,19 +48,6 @@ pub fn provide(folder: &Path) -> Result<()> {
         }
     }
     Ok(())
-}
-
-/// Replaces the file at `path` durably and all at once, readable by its owner alone.
-pub fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
-    let folder = path.parent().context("a file needs a folder")?;
-    let write = || {
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
-        draft.write_all(contents.as_ref())?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        File::open(folder)?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
 }
 
 /// Reads a file that somebody may have edited.

@@ -22,6 +22,7 @@ const ANSWER_BYTES: u64 = 16 << 10;
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Webhook {
+    /// Where events are posted.
     pub url: String,
     /// Sent as `Authorization: Bearer`.
     pub token: Option<String>,
@@ -47,6 +48,7 @@ impl Webhook {
             .filter(|it| it.host().is_some_and(|it| !it.is_empty()) && has_port(it))
     }
 
+    /// Its URL without the path, which may be a secret.
     pub fn origin(&self) -> String {
         let origin = |uri: Uri| {
             let port = uri.port_u16().map(|it| format!(":{it}")).unwrap_or_default();
@@ -55,6 +57,7 @@ impl Webhook {
         self.uri().and_then(origin).unwrap_or_default()
     }
 
+    /// Fails if its URL, token or authorities cannot be used.
     pub fn client(&self) -> Result<Client> {
         let url = self.uri().context("a webhook's URL is like https://host:8443/path")?;
         let bearer = |token: &String| {

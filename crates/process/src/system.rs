@@ -114,6 +114,7 @@ pub async fn keep_returning_memory() {
 pub struct Port(TcpSocket);
 
 impl Port {
+    /// Takes `address`, even if an earlier process has just left it.
     pub fn bind(address: SocketAddr) -> std::io::Result<Self> {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
@@ -121,6 +122,7 @@ impl Port {
         Ok(Self(socket))
     }
 
+    /// Begins to take connections.
     pub fn listen(self) -> std::io::Result<TcpListener> {
         self.0.listen(BACKLOG)
     }
@@ -148,6 +150,19 @@ pub fn make_private_folder(path: &Path) -> Result<()> {
     made.with_context(|| format!("cannot make the folder {}", path.display()))
 }
 
+/// Replaces the file at `path` durably and all at once, readable by its owner alone.
+pub fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    let folder = path.parent().context("a file needs a folder")?;
+    let write = || {
+        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+        draft.write_all(contents.as_ref())?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        File::open(folder)?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}
+
 /// Where `cairn dev` writes a node's process id, in its `state_dir`.
 pub const PID_FILE: &str = "pid";
 
@@ -155,7 +170,7 @@ pub const PID_FILE: &str = "pid";
 pub fn renew_pid_file(folder: &Path) -> Result<()> {
     let (path, pid) = (folder.join(PID_FILE), std::process::id().to_string());
     match fs::read_to_string(&path) {
-        Ok(old) if old.trim() != pid => crate::secrets::write_private(&path, pid + "\n"),
+        Ok(old) if old.trim() != pid => write_private(&path, pid + "\n"),
         _ => Ok(()),
     }
 }

@@ -1,4 +1,6 @@
 //! The targets of the change feed: where each is, and how records get there.
+//!
+//! It must not know how records are found or spooled.
 
 mod events;
 mod webhook;
@@ -22,11 +24,14 @@ const MAX_NAME_CHARS: usize = 63;
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Address {
+    /// It is sent events.
     Webhook(Webhook),
+    /// A second site.
     S3(Site),
 }
 
 impl Address {
+    /// From the text in the map.
     pub fn parse(text: &str) -> Result<Self, String> {
         serde_json::from_str(text)
             .or(Err("its address is of a newer format; upgrade this node".into()))
@@ -54,6 +59,7 @@ impl Address {
     }
 }
 
+/// The name by which a bucket's rules refer to a target.
 pub fn arn(name: &str, is_a_site: bool) -> String {
     [if is_a_site { SITE_ARN } else { cairn_s3::TARGET_ARN }, name].concat()
 }
@@ -77,6 +83,7 @@ pub struct Couriers {
 }
 
 impl Couriers {
+    /// Events name this `region`, and the `replicator` serves second sites.
     pub fn new(region: &str, replicator: Replicator) -> Arc<Self> {
         Arc::new(Self { region: region.into(), replicator, clients: Mutex::default() })
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 /// Naps end at whole multiples of this, or of their own period if that is shorter.
 const TICK: Duration = Duration::from_secs(1);
 
-/// See [`cairn_cluster::Runtime::nap`].
+/// Sleeps for about `period`, and wakes together with other naps.
 pub fn nap(period: Duration) -> tokio::time::Sleep {
     static FIRST: LazyLock<tokio::time::Instant> = LazyLock::new(tokio::time::Instant::now);
     tokio::time::sleep_until(*FIRST + end_of_nap(FIRST.elapsed(), period))
