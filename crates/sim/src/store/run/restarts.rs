@@ -126,6 +126,8 @@ impl Conformance {
         let started = match started.ok_or(Violation("recovery hangs".into()))? {
             Ok(started) if started.1.openings > before.openings => started,
             _ if is_rotting && self.allow_lost_disk() => return Ok(()),
+            // An area whose labels cannot be read is not taken for a blank one.
+            Err(OpenError::Io(_)) if is_rotting && self.allow_lost_labels() => return Ok(()),
             Ok((_, opened)) => return Err(Violation(format!("{opened:?} came after {before:?}"))),
             Err(error) => return Err(Violation(format!("the disk does not open: {error}"))),
         };
@@ -165,6 +167,13 @@ impl Conformance {
             Damage::has_hit_both_copies_of_index,
         ];
         let cause = causes.into_iter().any(|cause| oracle.faults(cause));
+        oracle.allow(Allowance::LostDisk, cause)
+    }
+
+    fn allow_lost_labels(&self) -> bool {
+        let mut oracle = self.oracle.borrow_mut();
+        let flash_bytes = self.rig.disk().flash_bytes();
+        let cause = oracle.faults(|damage| damage.has_lost_labels(flash_bytes));
         oracle.allow(Allowance::LostDisk, cause)
     }
 
