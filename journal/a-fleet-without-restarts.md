@@ -21,7 +21,7 @@ So a node dials anew at each change, and its old connections finish their calls 
 ## Limits
 
 The S3 port's limits on connections and its three timeouts follow the file. `s3.client_memory_mib` and the latency limits do not, as they are fixed into budgets and into simulated code. The log names each changed setting that waits for a restart.
-The port stopped accepting while it had more sockets than its limit, as it took them for evicted ones that were closing. After a lower limit that would have shut out every new client, so it now also looks at how many are really closing.
+The port stopped accepting while it had more sockets than its limit, as it took them for evicted ones that were closing. After a lower limit that could have shut out new clients, so it now also looks at how many are really closing. That was found by reading, and the test passes without it.
 
 ## Names and the environment
 

@@ -30,25 +30,40 @@ fn settings(cluster: &Cluster, node: usize) -> toml::Table {
     fs::read_to_string(cluster.config_path(node)).unwrap().parse().unwrap()
 }
 
-fn answers_to(cluster: &Cluster, node: usize, secret: &str) -> bool {
+/// Says whether a node answers to `secret`. Its calls share one connection for as long as that lasts.
+fn caller(cluster: &Cluster, node: usize, secret: &str) -> impl Fn() -> bool + use<> {
     let address = settings(cluster, node)["listen"]["nodes"].as_str().unwrap().parse().unwrap();
     let call = format!(r#"{{"to": "n{}", "admin_call": "Identify"}}"#, node + 1);
-    let call = Message { payload: vec![call.into()], ..Message::default() };
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let credentials = Credentials::new(&secret.parse().unwrap(), &[]);
-        let client = Client::new(credentials, None, Timing::default());
-        client.peer(address).call(Lane::Small, call).await.is_ok()
-    })
+    let credentials = Credentials::new(&secret.parse().unwrap(), &[]);
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let peer =
+        runtime.block_on(async { Client::new(credentials, None, Timing::default()).peer(address) });
+    move || {
+        let call = Message { payload: vec![call.clone().into()], ..Message::default() };
+        runtime.block_on(peer.call(Lane::Small, call)).is_ok()
+    }
+}
+
+fn answers_to(cluster: &Cluster, node: usize, secret: &str) -> bool {
+    caller(cluster, node, secret)()
 }
 
 fn rotate_under_load(cluster: &Cluster, file: &Path) {
     let (old, new) = (fs::read_to_string(file).unwrap(), Secret::generate().to_hex() + "\n");
     let load = Load::start(cluster, &[0, 1, 2]);
+    let thieves = [0, 1, 2].map(|node| caller(cluster, node, &old));
+    assert!(thieves.iter().all(|calls| calls()));
     let passes = [format!("{old}{new}"), format!("{new}{old}"), new.clone()];
     for (pass, secrets) in passes.iter().enumerate() {
         fs::write(file, secrets).unwrap();
         wait_for_lines(cluster, "the new `secret_file` is in use", 3 * (pass + 1));
     }
+    // The load goes on until every node has closed the connections of the old secret.
+    eventually("the old secret to end", || match thieves.iter().any(|calls| calls()) {
+        true => Err(String::new()),
+        false => Ok(()),
+    });
     cluster.s3(0, "later").create_bucket().unwrap();
     assert_eq!(load.finish(cluster, 0), NO_FAILURES);
     for node in 0..3 {
