@@ -16,7 +16,7 @@ A node reads its files every 2 s, as it did its certificate. A well-formed secre
 A peer that is down cannot object, and must get the same file before it starts.
 
 New credentials for new connections are not enough: a busy connection never ends, so a thief's would outlive the rotation. A server therefore checks its peer's key at each heartbeat. That alone would break honest connections in the third pass, with calls on them.
-So a node dials anew at each change, and its old connections finish their calls and fall idle. The test makes the three passes under load, on etcd and in `dev`, with no failed request. The count of sent calls starts again at each pass.
+So a node dials anew at each change, and its old connections finish their calls and fall idle. The test makes the three passes under load, on etcd and in `dev`, with no failed request. It also passed without dialling anew, in two runs, so that precaution's gain is not shown. The count of sent calls starts again at each pass.
 
 ## Limits
 

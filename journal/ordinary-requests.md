@@ -24,8 +24,8 @@
 
 ## Ceph's s3-tests
 
-Commit 5b39871, all 838 of `test_s3.py`, unchanged: **506 pass**, 238 fail, and 94 skip themselves. The target was 475. That is one run, of Cairn's commit 1065c91b, from before the changes above.
-It ran against `cairn dev --disks 1 --set s3.presigned_v2=true --set cluster.lifecycle_day=10s`, in six parts at once, each with keys of its own. The main user's id and name were `cairn`.
+Commit 5b39871, all 838 of `test_s3.py`, unchanged: **506 pass**, 238 fail, and 94 skip themselves. The target was 475. The same 506 passed in both runs: before the changes above, at Cairn's commit 1065c91b, and after them.
+It ran against `cairn dev --disks 1 --set s3.presigned_v2=true --set cluster.lifecycle_day=10s`, in six or eight parts at once, each with keys of its own. The main user's id and name were `cairn`.
 
 Most failures are features that Cairn refuses: about 55 need KMS, 60 a policy with another principal, action or condition, and 60 an ACL for one user or one object.
 In two, a request is served that the suite expects to be denied: **an object is as public as its bucket, even if its put said `private` or nothing.** The manual says so.
