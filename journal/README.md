@@ -266,6 +266,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Where a disk's log on flash lies](wiring-the-log-on-flash.md) | Files are named by their areas, a clean stop empties them, and only an operator gives one up. |
 | [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md) | One excuse and two scenes were weaker, and three arguments are no proof. |
 | [Reading two proofs and two changed checks](reading-two-proofs-and-two-checks.md) | One proof holds but for `cairn dev`, and one does not. Both checks are as strict. |
+| [Checking the promises of 0.3.0](checking-the-promises-of-0-3-0.md) | No loss in over two million requests under faults. An import could swap a marker and a put. |
 
 ## Older words
 
