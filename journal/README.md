@@ -267,6 +267,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [A fourth reading of changed tests](a-fourth-reading-of-changed-tests.md) | One excuse and two scenes were weaker, and three arguments are no proof. |
 | [Reading two proofs and two changed checks](reading-two-proofs-and-two-checks.md) | One proof holds but for `cairn dev`, and one does not. Both checks are as strict. |
 | [Checking the promises of 0.3.0](checking-the-promises-of-0-3-0.md) | No loss in over two million requests under faults. An import could swap a marker and a put. |
+| [Trying the last changes of 0.3.0](trying-the-last-changes-of-0-3-0.md) | A late cover can hide a live key at the second site. One replaced script asks less. |
 
 ## Older words
 
