@@ -51,7 +51,7 @@ function changeKey(key) {
   const { id } = key;
   const bucket = select([...buckets.map((it) => [it]), EVERY_BUCKET]);
   const right = select([["", "none"], ...RIGHTS]);
-  const prefixes = element("textarea", { rows: 2, placeholder: "users/7/" });
+  const prefixes = element("textarea", { rows: 2, placeholder: "such as users/7/" });
   const creates = element("input", { type: "checkbox", checked: key.creates_buckets });
   const held = () => [Object.hasOwn(key.rights, bucket.value) ? key.rights[bucket.value] : "", partOf(key, bucket.value)];
   let shownPrefixes;
