@@ -94,6 +94,7 @@ that passed all its tests could still lose data.
 | [The layers of a node](the-layers-of-a-node.md) | The coordinator, the replicas and upkeep each own their state, above a small shared node. |
 | [Splitting the crate `cluster`](splitting-the-cluster-crate.md) | Seven crates behind one face. No seed's trace changed. |
 | [Fencing recovery off](fencing-recovery-off.md) | The guards against restores moved behind a gate, and 300 seeds kept their traces. One module for all of them would have been an import cycle. |
+| [An auditor and an operator try again](an-auditor-and-an-operator-try-again.md) | OpenTofu, a public prefix and sick disks now work. Only what was encrypted can be erased. |
 | [Restoring from the console](restoring-from-the-console.md) | A restore copies the stored bytes to the top, and only over the version that the operator saw. |
 | [The console](the-console.md) | Objects are shown through short-lived signed links, and never as pages. |
 | [A manual](a-manual.md) | The docs went from 50,600 words to half of that. [The protocol's corner cases](corner-cases-of-the-protocol.md) and [what the checks allow](what-the-checks-allow.md) moved here. |
