@@ -7,7 +7,8 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use cairn_xtask::{repository, run};
 
-use crate::store::{build_cairn, target};
+use crate::pgo;
+use crate::store::target;
 
 /// A file of the repository, where the package has it, and its mode.
 const FILES: &[(&str, &str, &str)] = &[
@@ -25,7 +26,7 @@ const FILES: &[(&str, &str, &str)] = &[
 
 #[derive(clap::Args)]
 pub struct Deb {
-    /// Pack this binary, and build none.
+    /// Pack this binary, and not that of `cargo xtask pgo`.
     #[arg(long, value_name = "BINARY")]
     build: Option<PathBuf>,
     /// The folder to write the package to [default: target/debian].
@@ -36,7 +37,7 @@ pub struct Deb {
 impl Deb {
     pub fn run(self) -> Result<()> {
         let architecture = output(Command::new("dpkg").arg("--print-architecture"))?;
-        let binary = self.build.map_or_else(build_cairn, |path| Ok(std::path::absolute(path)?))?;
+        let binary = self.build.map_or_else(pgo::build, |path| Ok(std::path::absolute(path)?))?;
         let work = tempfile::tempdir()?;
         let root = work.path().join("root");
         install(&binary, &root.join("usr/bin/cairn"), "755")?;

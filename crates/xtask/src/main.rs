@@ -6,6 +6,7 @@ mod compare;
 mod deb;
 mod full_disks;
 mod hunt;
+mod pgo;
 mod store;
 mod tests;
 
@@ -45,7 +46,9 @@ enum Task {
     Soak(Soak),
     /// Checks every promise from outside, with a harness that shares no code with Cairn.
     Audit(audit::Audit),
-    /// Builds the Debian package, in target/debian.
+    /// Builds target/pgo/cairn, optimized by a profile of itself under load. It needs llvm-profdata.
+    Pgo,
+    /// Builds the Debian package of that binary, in target/debian.
     Deb(deb::Deb),
 }
 
@@ -80,6 +83,7 @@ fn main() -> Result<()> {
         Task::Hunt(hunt) => hunt.run(),
         Task::Soak(options) => debian::install().and_then(|()| soak(options)),
         Task::Audit(audit) => audit.run(),
+        Task::Pgo => pgo::build().map(|binary| println!("{}", binary.display())),
         Task::Deb(deb) => deb.run(),
     }
 }
