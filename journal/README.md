@@ -140,6 +140,7 @@ Only the first three entries were measured with the present rules for safety, or
 | [Refusing without starving](refusing-without-starving.md) | Load is shed by the length and wait of two queues. When processors are short, refusals are held back so that work goes on. |
 | [Tails under faults](tails-under-faults.md) | Rebuilds on flash were short of processors, so they now take only what clients leave. Its gradual start for copies was **later** [deleted](which-tuning-pays.md). |
 | [Many objects and many disks](many-objects-and-many-disks.md) | 50 million objects were served nearly as fast as one million. |
+| [Flash, measured again](flash-measured-again.md) | With one unit of code for each crate the build by profile works, and gains a fifth or more. Three runs of 59 operations beside MinIO, of which three trail. |
 | [Single operations beside MinIO](operations-beside-minio.md) | Disks leave deleted names out of listings, and tags take one read. Conditional puts and changes of buckets stay slower. |
 | [Scaling out](scaling-out.md) | 150 machines served the target rate, and 1,000 nodes ran. A node among 150 had only 43% of its throughput among 6. |
 | [The new elevator on real processes](hard-disks-on-real-processes.md) | It collapsed at first, for want of room. Collection now hurries sooner, and the cache saves gets over a quarter of their seeks. A learnt commit deadline lost. |

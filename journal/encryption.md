@@ -57,4 +57,4 @@ Other work kept a load of over 100 on the machine's 32 cores, so only a large di
 | `thumbnails` | 1,281, 1,350, 1,350 | 1,204, 1,392, 1,188 | 910, 969, 997 |
 | `archive` | 729, 681, 682 | 711, 799, 719 | not run |
 
-Encryption itself is lost in that noise. A folder's key cost about a quarter, as each put lists it and reads it again before the commit. All keys of that run lay in one folder. Nothing was measured on hard disks.
+Encryption itself is lost in that noise. A folder's key cost about a quarter, as each put lists it and reads it again before the commit. All keys of that run lay in one folder. Nothing was measured on hard disks. [Later runs on a quiet machine](flash-measured-again.md#many-clients) show what encryption costs.

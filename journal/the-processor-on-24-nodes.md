@@ -46,7 +46,7 @@ The first two steps work. In the third, **rustc 1.95 dies of SIGILL** in `cairn-
 
 I had landed it after a run that was cut off in the third step, and took it out again. So **its gain here is unknown**. The review measured 1.12 to 1.20 at 13063706, which with the rest would make about 1.35.
 
-`lto = false` still runs thin LTO among a crate's own units of code, and [thin LTO with a profile has crashed before](hunting-seeds.md#a-profile-guided-build). So try `codegen-units = 1` next, with or without fat LTO. That is a guess.
+`lto = false` still runs thin LTO among a crate's own units of code, and [thin LTO with a profile has crashed before](hunting-seeds.md#a-profile-guided-build). So try `codegen-units = 1` next, with or without fat LTO. That is a guess, [which later held](flash-measured-again.md#the-build-by-profile).
 A compiler that crashes on some profiles may also miscompile on others, so such a build should pass the tests on real processes before it is shipped.
 
 ## Long gets
