@@ -1,6 +1,6 @@
 # Checking the promises of 0.3.0
 
-A tester who wrote none of the code ran an optimized build of commit 1065c91b on real processes, each cluster in a network namespace of its own. Later commits were not tried, but for one fix.
+A tester who wrote none of the code ran an optimized build of commit 1065c91b on real processes, each cluster in a network namespace of its own. Part of it was [repeated later](#repeated-on-commit-dd51e15c).
 The clients never retried behind the judge's back. A kill acted as a power cut, but in the upgrade. The disks were files in memory, and the machine's load average was 80 to 160 on 32 cores, so no time here is a measurement.
 
 **No write was lost, and no S3 request got a wrong answer. `import` and `compare` each gave one.**
@@ -51,6 +51,11 @@ Of the 75 for lost data, security and hangs, 72 pass unchanged. Three fail or ca
 
 - With the log on flash, 17 writes were acknowledged while "only one node could flush". The check had made only the platters fail, and flash has a control file of its own. With both failing, the same seed held.
 - Six of eight fault tests of flash and events failed in an unoptimized build, with 503s or a wait that ran out, and no wrong answer. Nodes took 4 s to start. With the optimized build in its place, the same tests passed.
+
+## Repeated on commit dd51e15c
+
+The upgrade (50,133 requests, none failed), one run of events, sites and encryption (p99 0.24 s), the import and the rights all held.
+So did four profiles of the outside check on a new seed: two with the log on flash, one with `true` and one with `false`, in 297,302 requests and 142 faults.
 
 ## Not tried
 
