@@ -83,3 +83,10 @@ That was left as it is. Such a server lacks recent writes most of the time, and 
 
 Machines with cores of their own, and a network that does not run on them. On these, the largest part that Cairn controls is its share of 50,000 packets a second for each server, the tunnel's own included.
 And a node that is slow but not dead is still asked for its share of answers, and marked again and again: to shun it for longer was not tried.
+
+## The question for a fifth fleet
+
+Written before it was borrowed. **Do 30 servers in ten racks get through a rack's loss, its rebuild and a rolling restart with no failed request and a linearizable record? And at what rate do they keep the limits?**
+One machine cannot say: thirty loaded nodes and their clients do not fit on it, and its network loses no packets. Ten servers have passed, but there a rack is one node.
+
+The fleet is 30 servers and 8 clients of four cores, and three members of etcd of two, for at most 20 minutes. Four rates are tried with no fault, and the faults come at the highest that holds. Stolen time is recorded, and so is each refusal of `safe-to-stop`.

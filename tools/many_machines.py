@@ -16,7 +16,6 @@ Then gather each machine's --out under one folder, and give that to machines_rep
 import argparse
 import contextlib
 import gzip
-import http.client
 import json
 import os
 import resource
@@ -34,6 +33,8 @@ from local_fleet import ADMIN_PORT, S3_PORT, etcd_command, fetch, spawn
 from machine_watch import Watch
 
 BALANCER_PORT = 8080
+# In a rolling restart, a server says how far it is by listening on these. Its node's readiness would not do: a starved node fails that too.
+MAY_STOP_PORT, IS_BACK_PORT = 9003, 9004
 STEPS = ["etcd", "found", "start", "fill", "measure", "stop"]
 
 
@@ -83,11 +84,9 @@ def passes(host: str, check: str) -> bool:
     return fetch(host, ADMIN_PORT, f"/health/{check}") is not None
 
 
-def is_stopping(host: str) -> bool:
-    """A node that is starved is not ready either."""
-    with contextlib.suppress(OSError), contextlib.closing(http.client.HTTPConnection(host, ADMIN_PORT, timeout=5)) as connection:
-        connection.request("GET", "/health/ready")
-        return b"stopping" in connection.getresponse().read()
+def listens(host: str, port: int) -> bool:
+    with contextlib.suppress(OSError), socket.create_connection((host, port), timeout=5):
+        return True
     return False
 
 
@@ -100,6 +99,7 @@ class Machine:
         self.role = next((it for it in ("servers", "members", "clients") if self.me in getattr(options, it)), None)
         self.name = f"n{options.servers.index(self.me)}" if self.role == "servers" else self.me
         self.pid_file, self.log = (self.folder / f"{self.name}.{it}" for it in ("pid", "log"))
+        self.signs: list[socket.socket] = []
 
     def etcd(self) -> None:
         if self.role == "members":
@@ -192,13 +192,24 @@ class Machine:
     def sleep_until(self, second: float) -> None:
         time.sleep(max(0, self.options.at + second - time.time()))
 
-    def note(self, event: str) -> None:
-        with (self.options.out / "events").open("a") as events:
+    def note(self, event: str, file: str = "events") -> None:
+        with (self.options.out / file).open("a") as events:
             events.write(f"{time.time() - self.options.at:.1f} {event}\n")
 
+    def wait_under_load(self, what: str, condition: Callable[[], bool]) -> None:
+        wait_until(what, condition, self.options.at + self.options.seconds - time.time())
+
     def admin(self, node: str, *words: str) -> None:
-        config = f"--config={self.options.cluster}/nodes/{node}.toml"
-        subprocess.run(["cairn", "admin", config, *words], check=True)
+        """Repeats the command until it succeeds, and keeps what it says when it does not."""
+        command = ["cairn", "admin", f"--config={self.options.cluster}/nodes/{node}.toml", *words]
+
+        def succeeds() -> bool:
+            ran = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+            if ran.returncode:
+                self.note(f"`{words[0]}` exits with {ran.returncode}: {ran.stdout}", "refusals")
+            return not ran.returncode
+
+        self.wait_under_load(f"`{' '.join(words)}` succeeds", succeeds)
 
     def give_up(self) -> None:
         self.sleep_until(self.options.give_up_at)
@@ -215,21 +226,35 @@ class Machine:
             was_whole = is_whole
             time.sleep(2)
 
-    def restart_in_turn(self) -> None:
-        options = self.options
-        rack = options.servers.index(self.me) % options.racks
-        self.sleep_until(10)
-        if rack > 0:
-            earlier = options.servers[rack - 1 :: options.racks]
-            wait_until("the rack before stops", lambda: is_stopping(earlier[0]), options.seconds)
-            wait_until("the rack before is back", lambda: all(passes(it, "ready") for it in earlier))
-        self.admin(self.name, "maintenance", self.name, "--for=30m")
-        self.admin(self.name, "safe-to-stop", f"--zone=rack{rack}", "--etcd-stays", f"--wait={options.seconds}s")
-        self.note(f"rack {rack} stops")
+    def say(self, port: int) -> None:
+        self.signs.append(socket.create_server((self.me, port)))
+
+    def restart_node(self) -> None:
         self.stop_node(signal.SIGTERM)
         self.start_node()
-        self.admin(self.name, "end-maintenance", self.name)
-        self.note(f"rack {rack} is back")
+
+    def restart_in_turn(self) -> None:
+        """The first server of each rack acts as the operator."""
+        options = self.options
+        rack = options.servers.index(self.me) % options.racks
+        first, *others = options.servers[rack :: options.racks]
+        zone = f"--zone=rack{rack}"
+        self.sleep_until(10)
+        if self.me == first:
+            if rack > 0:
+                self.wait_under_load("the rack before is back", lambda: listens(options.servers[rack - 1], IS_BACK_PORT))
+            self.admin(self.name, "maintenance", zone, "--for=30m")
+            self.admin(self.name, "safe-to-stop", zone, "--etcd-stays")
+            self.note(f"rack {rack} stops")
+            self.say(MAY_STOP_PORT)
+            self.restart_node()
+            self.wait_under_load("the rack is back", lambda: all(listens(it, IS_BACK_PORT) for it in others))
+            self.admin(self.name, "end-maintenance", zone)
+            self.note(f"rack {rack} is back")
+        else:
+            self.wait_under_load("the rack may stop", lambda: listens(first, MAY_STOP_PORT))
+            self.restart_node()
+        self.say(IS_BACK_PORT)
 
     def watch(self) -> None:
         options = self.options
