@@ -1,7 +1,7 @@
 # Thirty machines, through a rack's loss and a rolling restart
 
-**The target is missed: on these machines 30 servers did not keep the latency limits, even with no fault.** Under load, the hosts withheld most of some machine's processors in nearly every run. So 150 were not borrowed, and 256,000 operations a second are still not shown on the present design.
-No answer was wrong, and every run with a fault has a linearizable record. Ten servers went through all three faults at the full rate with no failed request. Thirty did not.
+**The target is missed: on these machines 30 servers did not keep the latency limits, even with no fault and at a seventeenth of the rate.** Under load, the hosts withheld most of some machine's processors in nearly every run. So 150 were not borrowed, and 256,000 operations a second are still not shown on the present design.
+No answer was wrong, and every run with a fault has a linearizable record. Ten servers went through all three faults at the full rate with no failed request. Thirty did not, even [at half of it](#the-fifth-fleet), and no rolling restart of thirty has ended within its load.
 
 ## The question
 
@@ -79,14 +79,58 @@ That was left as it is. Such a server lacks recent writes most of the time, and 
 - **That the long puts after a rack is given up would show on one machine.** Ten nodes there, at 1,000 requests a second, had 39/64 ms, and no commit waited 250 ms. So it is open how much of the 1,655 ms was the starved server's.
 - Two more runs were lost to the script: clients that missed their start, and clients that did not wait for every node.
 
+## The fifth fleet
+
+This question was written before it was borrowed. **Do 30 servers in ten racks get through a rack's loss, its rebuild and a rolling restart with no failed request and a linearizable record? And at what rate do they keep the limits?**
+One machine cannot say: thirty loaded nodes and their clients do not fit on it, and its network loses no packets. Ten servers have passed, but there a rack is one node.
+
+The fleet is 30 servers and 8 clients of four cores, and three members of etcd of two, for at most 20 minutes. Four rates are tried with no fault, and the faults come at the highest that holds. Stolen time is recorded, and so is each refusal of `safe-to-stop`.
+
+### The answer is no, and at no rate
+
+It ran commit e6795fff for 18 minutes and 46 core-hours, by the method above, with fewer objects under load: 300 to 1,000 for each server. Its machines were not picked. Each row is one run.
+
+| No fault, 20 s: a second a server | p99 of gets and puts, ms | Failed | Stolen | Machines of 41 that lost over a core |
+|--:|--:|--:|--:|--:|
+| 100 | 62/108 | 0 | 2.3 | 6 |
+| 200 | 58/119 | 0 | 2.5 | 8 |
+| 400 | 123/252 | 0 | 2.1 | 16 |
+| 850 | 95/200 | 0 | 2.2 | 8 |
+| 1,707 | 436/545 | 0 | 1.9 | 12 |
+
+At 100 a node used a quarter of a core, and its host still withheld over two. Since no rate held, the faults came at half the peak, whose tails were no worse than a quarter's.
+
+| A rack and a follower of etcd are cut off, at 850 | Seconds | p99, ms | Failed | Stolen |
+|---|--:|--:|--:|--:|
+| Before | 14 | 72/136 | 0 | 2.1 |
+| The loss | 6 | 99/190 | 0 | 1.9 |
+| It stays away | 15 | 65/124 | 0 | 1.3 |
+| It is given up | 15 | 52/88 | 0 | 0.8 |
+| Then, until it returns | 54 | 86/158 | **1** | 2.4 |
+| Its return | 26 | 85/147 | 0 | 2.6 |
+
+One put of 3.3 million requests got a 503, in a second in which three servers each lost over two cores. The slowest request took 3.5 s, and the records are linearizable.
+**The best row is the rebuild's first**, when least was stolen, so the 1,655 ms among ten did not recur. In the six seconds in which no machine lost 1.2 cores, the tails were 40/63 ms.
+The cluster was **not seen whole** from before the loss until 26 s after the return. A starved server's marks are enough for that, so the run does not say when the rebuild ended.
+
+| A rolling restart | At 850 | Then at 400 |
+|---|--:|--:|
+| Racks of ten that were back when the load ended | **7**, in 170 s | **3**, in 230 s |
+| p99, ms | 102/181 | 101/184 |
+| Failed, of millions of requests | **4** of 4.6, all before it began | 0 of 2.9 |
+| The slowest request | 4.9 s | 2.0 s |
+| Refusals of `safe-to-stop` | 5 | 17 |
+| The longest wait for it | 35 s | 145 s |
+| The records | Linearizable | Linearizable |
+
+**Now the refusals are known.** Each said that some disks had yet to catch up, and each disk that was shown belonged to one of four servers, which were also the four most starved of the second run.
+With none behind, a rack took 9 to 16 s. So the refusal is true, and was left: to stop a rack then would leave recent writes with one copy. The map changed about 50 times a second in the second run, nearly never for a move.
+The four failures were 503s of puts and deletes, while three or more machines each lost about two cores. They were not traced to keys.
+
+**A wrong guess:** that half the rate would let the restart finish. More was stolen in that run, and it got less far. It also began while the returned rack was still taking its partitions back. A first try at 200 was lost, because the clients had not stored their objects in time.
+The script now has one server of each rack act as the operator, and keeps each refusal. Before, each server asked for itself, and guessed its turn from the others' readiness.
+
 ## What would answer it
 
 Machines with cores of their own, and a network that does not run on them. On these, the largest part that Cairn controls is its share of 50,000 packets a second for each server, the tunnel's own included.
 And a node that is slow but not dead is still asked for its share of answers, and marked again and again: to shun it for longer was not tried.
-
-## The question for a fifth fleet
-
-Written before it was borrowed. **Do 30 servers in ten racks get through a rack's loss, its rebuild and a rolling restart with no failed request and a linearizable record? And at what rate do they keep the limits?**
-One machine cannot say: thirty loaded nodes and their clients do not fit on it, and its network loses no packets. Ten servers have passed, but there a rack is one node.
-
-The fleet is 30 servers and 8 clients of four cores, and three members of etcd of two, for at most 20 minutes. Four rates are tried with no fault, and the faults come at the highest that holds. Stolen time is recorded, and so is each refusal of `safe-to-stop`.
