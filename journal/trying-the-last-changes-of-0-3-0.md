@@ -1,6 +1,6 @@
 # Trying the last changes of 0.3.0
 
-A model that wrote none of the code followed the manual, read the changed checks, and tried the newest features on a release build of commit dd51e15c. Every cluster was a `cairn dev` of three nodes, with no etcd or TLS. The scripts were not kept.
+A model that wrote none of the code followed the manual, read the changed checks, and tried the newest features on a release build of commit dd51e15c. Every cluster was a `cairn dev` of three nodes, with no TLS, and one had etcd. The scripts were not kept.
 
 ## A disk dies
 
@@ -31,7 +31,7 @@ Three scripts from the review of commit 13063706 were replaced.
 |---|---|
 | A disputed, locked version | Stricter: it also checks bytes, ids and locks. It settles by the new command. |
 | Restoring a folder twice | Stricter: any duplicate or wrong exit status fails. |
-| A backup of 0.1.0 | **It asks less:** the disks still diverge, and the operator must vouch for them, as the runbook says. Its control now vouches too, so it no longer shows that a newer backup needs no such word. It checks 40 more objects. |
+| A backup of 0.1.0 | **It asks less:** the disks still diverge, and the operator must vouch for them, as the runbook says. Its control now vouches too, so it no longer shows that a newer backup needs no such word. It checks 40 more objects. The tester ran it, and the original's control, and both pass. |
 
 a8cc65fa, which keeps a listing's order, is right for Cairn. It knows Cairn by the owner's id. So another store that has a user called `cairn`, and lists markers apart, would have its noncurrent markers misplaced. That was not run.
 
@@ -59,6 +59,7 @@ That is the known limit of a late request, but it now reaches a key that never h
 |---|---|
 | Token, secret and settings | Empty, missing, cut, UTF-16, open and wrong files were refused with a warning. A byte order mark, CRLF and mode 0640 were taken. |
 | Two rotations of the secret, one with a node lagging | None of 7,182 requests failed, counting those during the bad files. |
+| A rotation while etcd was paused | None of 2,774 requests failed. Repeats of `create-bucket` and `create-key` were answered meanwhile. |
 | 26 settings in the environment | Each was taken or clearly refused. A node served under a host name. |
 | `/health/live` | 200 with both peers dead and the registry paused |
 | The console's restore | 16 odd names, also in a browser; parts, checksums, SSE-S3, tags and the null version. The copy gets the bucket's default retention. Of six that raced, one acted. |
