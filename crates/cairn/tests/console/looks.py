@@ -73,12 +73,13 @@ def double_click_above_a_delete_button(page):
     upload(page, beneath=b"y")
     choose(page, "Replace")
     expect(page.locator("#notice")).to_have_text("Uploaded 1 of 1.")
-    card(page, "beneath").get_by_text("Delete").hover()
+    # The clicks go to the button and not to a place, as the banner above may grow at any time.
+    button = card(page, "beneath").get_by_text("Delete")
+    expect(button).to_be_visible()
     # The question is asked only after a listing, which a click would have begun at once.
     page.evaluate("window.calls = []; window.fetch = ((real) => (url, options) => (calls.push(url), real(url, options)))(fetch); 0")
     for click_count, listings in (2, 0), (1, 1):
-        page.mouse.down(click_count=click_count)
-        page.mouse.up(click_count=click_count)
+        button.dispatch_event("click", {"detail": click_count})
         assert page.evaluate("calls.filter((url) => url.includes('beneath')).length") == listings
     choose(page, "Cancel")
 
