@@ -1,7 +1,7 @@
 //! Settings in the environment, so that many nodes can share one file: `CAIRN__LISTEN__ADVERTISE`
 //! overrides `listen.advertise`.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::Setting;
 
@@ -13,6 +13,8 @@ pub(super) fn settings() -> Result<Vec<Setting>> {
     for (variable, value) in std::env::vars_os() {
         let Some(name) = variable.to_str().and_then(|it| it.strip_prefix(PREFIX)) else { continue };
         let value = value.to_str().with_context(|| format!("{PREFIX}{name} is not UTF-8"))?;
+        // A template whose variable is not set gives this.
+        ensure!(!value.is_empty(), "{PREFIX}{name} is empty; give it a value, or unset it");
         settings.push(format!("{}={value}", name.to_lowercase().replace("__", ".")).parse()?);
     }
     Ok(settings)

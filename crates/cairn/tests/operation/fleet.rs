@@ -163,6 +163,7 @@ fn a_node_takes_a_host_name_and_settings_from_its_environment() {
         |name, value| succeeded(command(&["check-config"]).env(name, value).output().unwrap());
     assert!(check("CAIRN__ZONE", "1").unwrap().contains("zone = \"1\"  # from CAIRN__ZONE\n"));
     assert!(check("CAIRN__THREADS", "3").unwrap().contains("threads = 3  # from"));
+    assert!(check("CAIRN__ZONE", "").unwrap_err().contains("CAIRN__ZONE is empty"));
     let mistake = check("CAIRN__S3__REGOIN", "moon").unwrap_err();
     assert!(mistake.contains("CAIRN__S3__REGOIN") && mistake.contains("`s3.regoin`"), "{mistake}");
 
@@ -205,6 +206,8 @@ fn making_a_key_or_a_bucket_twice_changes_nothing() {
     app.get("cat.jpg").unwrap();
 
     cluster.admin(&["create-key", "web", "--create-buckets"]).unwrap_err();
+    let lasting = |life| cluster.admin(&["create-key", "job", "--expires-in", life]).is_ok();
+    assert_eq!(["90d", "90d", "1h", "banana"].map(lasting), [true, true, false, false]);
     cluster.admin(&["create-bucket", "photos", "--grouping-depth", "1"]).unwrap_err();
     cluster.admin(&["revoke-key", &id, "--yes"]).unwrap();
     assert_ne!(make().0.key.unwrap().id, id);
