@@ -73,4 +73,13 @@ One run each of 13063706 and 4390e18b, at 20 requests a second for each node, wi
 One run of a88c6306, with `--nodes 1000 --disks 1 --racks 10 --rate 0 --idle 70`. The first start took 18 s until whole and ready, with the nodes' cores 90% busy: 187,000 calls, and 674 MB from etcd.
 Over 70 idle seconds a node made 4.3 calls a second, and took 3.13 ms of processor a second and 22 MiB. etcd sent 43 MB, and its largest member took 373 MiB.
 
+**Two later tries to send them requests failed before the first one,** so there is no new idle figure either. Other programs kept all 32 cores busy, with a load of about 110.
+
+| Build | Changed | What happened |
+|---|---|---|
+| A little before e6795fff, not optimized at link time | | No partition was placed in 150 s. The nodes got about ten cores and etcd two. Its leader changed, and its answers came too late. |
+| e6795fff | The nodes at nice 10, so that etcd comes first; elections after 5 s | After 50 s the nodes took 23.3 GiB, over the try's cap of 22, and were not whole. They had logged 1.5 million failed attempts to reach each other, against 31,000 in the first try. |
+
+Making the nodes give way was a wrong guess, and was taken out again: it seems to have moved the starvation from etcd to their handshakes. Whether such a storm of connections would end by itself is not known.
+
 **Not shown:** requests among 1,000 nodes, a rolling restart, the loss of etcd's leader, real disks, and [a real network at the peak rate](thirty-machines.md). The rebuild moved only 10,000 objects of 4 KiB and the folders, so its time says nothing of full disks.

@@ -31,7 +31,7 @@ A profile showed no hot spot. A node of 12 disks woke 150 times a second, and a 
 They are how death, twins and restores are noticed, and were left alone.
 
 **Later** the thread that tends logs on flash was found to wake four times a second where there is no flash. It now wakes once, and three more chores nap.
-Among 48 nodes of one disk, in turns on a machine with a load of over 100, that took 4.75, 5.35 and 4.97 ms a second to 4.34, 4.63 and 4.55. A tenth less would bring [the 3.13 ms among 1,000](150-nodes-with-lanes.md#1000-nodes) under the target, but those were not run again.
+Among 48 nodes of one disk, in turns on a machine with a load of over 100, that took 4.75, 5.35 and 4.97 ms a second to 4.34, 4.63 and 4.55. A tenth less would bring [the 3.13 ms among 1,000](150-nodes-with-lanes.md#1000-nodes) under the target, but two tries to start those again failed.
 
 ## Failures are noticed as before, or a second later
 

@@ -12,7 +12,7 @@ import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from pathlib import Path
 
 Process = subprocess.Popen[bytes]
@@ -110,9 +110,6 @@ class Fleet:
         for it in nodes:
             command = [self.options.cairn, "node", f"--config={self.cluster}/nodes/n{it}.toml", "--format"]
             self.nodes[it] = self.spawn(f"n{it}", command, cores[len(cores) // 4 :])
-            # Other programs may take the cores that the nodes leave, so the nodes also give way.
-            with suppress(FileNotFoundError):
-                Path(f"/proc/{self.nodes[it].pid}/autogroup").write_text("10")
 
     def member_that_is(self, role: str) -> str:
         leads = {host: total(fetch(host, 2379, "/metrics") or "", "etcd_server_is_leader") for host in MEMBERS}
