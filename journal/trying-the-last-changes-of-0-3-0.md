@@ -48,9 +48,9 @@ That is the known limit of a late request, but it now reaches a key that never h
 
 | Smaller, and left in the code | |
 |---|---|
-| A repeated `create-key` | It succeeds with another `--expires-in`, even a malformed one, or without `--create-buckets`. The manual now says so. |
+| A repeated `create-key` | It succeeds with another `--expires-in`, even a malformed one, or without `--create-buckets`. A malformed time, or a key that would end later than asked, has since been refused. |
 | A token that is cut short | From 16 characters on it is taken, until the file is whole. The manual now says so. |
-| An empty `CAIRN__ZONE` | `check-config` takes it for no zone. |
+| An empty `CAIRN__ZONE` | `check-config` took it for no zone. An empty variable has since been refused. |
 | The registry of `dev` | It drops the old secret though a node with a file of its own still shows that. No request failed. |
 
 ## What held

@@ -439,6 +439,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The only node left serves nothing if no client has used it, or after a clean restart](the-only-node-left-finds-no-bucket.md) | fixed |
 | [Waiting clients still hold up a start after a power cut](waiting-clients-still-hold-up-a-start.md) | **open** |
 | [Writes never settle while a member that is not marked as behind is away](writes-never-settle-beside-an-unmarked-member.md) | fixed |
+| [A cluster that its clients saturate is seldom whole](a-saturated-cluster-is-seldom-whole.md) | **open** |
 
 ## Security
 

@@ -33,3 +33,11 @@ With a plain put to another store, it shows whatever the other senders do:
 That it *stays* is a choice. Cairn could remember every such key and look at it again for ever, or cover all emptied keys as above. Either would only shorten the time.
 
 **[This is no proof](../reading-two-proofs-and-two-checks.md) that it is unavoidable.** To keep the ETag is a choice too, and a second site that is a Cairn could refuse the late copy.
+
+## A late marker
+
+Any request that outlasts its sender lands on top, so a late marker hides what was copied meanwhile. A tester of the fix above showed that it widens this, in two runs of two on real processes: the cover is such a marker, and the key need never have had one.
+It takes a delete by id during a copy, a cover that is held up until its sender gives up, and a new put.
+`known_issue_a_marker_that_outlasts_its_sender_hides_a_live_key_at_the_second_site`
+
+The fix stays. What it cures needed no failed request, and nothing mended it. This needs one, `compare` finds it, and the key's next write or a resync mends it.

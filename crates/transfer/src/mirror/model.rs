@@ -50,6 +50,7 @@ struct World {
     /// The ranks of puts that have failed, and may yet show.
     hidden: Vec<String>,
     last_appended: Option<Found>,
+    has_sent_a_marker: bool,
     has_had_a_death: bool,
     /// Whether the second site makes no marker that hides nothing.
     merges_markers: bool,
@@ -205,6 +206,7 @@ impl Sites for Shared {
     }
 
     async fn append_marker(&self) -> Result<String> {
+        self.0.borrow_mut().has_sent_a_marker = true;
         let delete = |it: &mut World| match it.second.last() {
             None if it.merges_markers => String::new(),
             Some(top) if it.merges_markers && top.found == Found::Marker => top.id.clone(),
@@ -359,6 +361,29 @@ fn but_not_if_the_rule_leaves_markers_out() {
 fn known_issue_a_copy_that_outlasts_its_sender_uncovers_a_deleted_key_at_the_second_site() {
     let found = outlast_a_key(&Errand::default(), false, true);
     assert_eq!(found.last(), Some(&Found::Marker), "the key is back");
+}
+
+#[test]
+#[should_panic(expected = "a live key is hidden")]
+fn known_issue_a_marker_that_outlasts_its_sender_hides_a_live_key_at_the_second_site() {
+    let shared = Shared(RefCell::default());
+    let run_until = |work: &mut LocalBoxFuture<()>, holds: fn(&World) -> bool| {
+        while !holds(&shared.0.borrow()) {
+            assert!(!has_ended(work), "it has ended too soon");
+        }
+    };
+    shared.0.borrow_mut().add_version("1".into(), false, false);
+    let mut slow = shared.send().boxed_local();
+    run_until(&mut slow, |it| it.last_appended.is_some());
+    shared.0.borrow_mut().first.clear();
+    run_until(&mut slow, |it| it.has_sent_a_marker);
+    shared.0.borrow_mut().add_version("2".into(), false, false);
+    let mut next = shared.send().boxed_local();
+    assert!((0..MAX_STEPS).any(|_| has_ended(&mut next)), "it never ends");
+    // The marker lands, and its sender takes no further step.
+    run_until(&mut slow, |it| it.second.iter().any(|it| it.found == Found::Marker));
+    let top = shared.0.borrow().second.last().map(|it| it.found.clone());
+    assert_eq!(top, Some(Found::Copy("2".into())), "a live key is hidden");
 }
 
 #[test]
