@@ -17,3 +17,9 @@ Attacked: beside two threads that started children, none of 10,000 opens was ref
 8,029 of 10,000 were then refused for the wrong reason. Now that ends it too (`so_it_does_if_the_registry_cannot_be_read`).
 
 Attacked again, by reading: it held. The guard exists only once the lock is taken, so an open that is refused unlocks nothing.
+
+## The same with a spare on flash
+
+A test of the flash area later failed once with "it is in use", on a busy machine, beside the one test of that program which starts a child. By reading, the cause is the same: a spare is locked, closed and locked again.
+A node now does start a child, the command that prints its master keys. So a spare is unlocked before it is closed. No test forces that race.
+A disk's own lock is still left to closing, which waits for writes in flight. Those tests therefore run their child to its end before any of them opens a file.

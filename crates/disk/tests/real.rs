@@ -7,8 +7,9 @@ use std::fs::File;
 use std::io::IoSliceMut;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::PathBuf;
+use std::process::Output;
 use std::ptr::null_mut;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, LazyLock, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -52,14 +53,14 @@ struct Scratch {
 
 impl Scratch {
     fn new(options: &Options) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = new_folder();
         let path = folder.path().join("disk");
         Self { disk: open(&path, options).unwrap(), path, _folder: folder }
     }
 
     /// Its flash area, which has the identity 1, is in the same folder.
     fn with_flash(options: &Options) -> Self {
-        let folder = tempfile::tempdir().unwrap();
+        let folder = new_folder();
         let path = folder.path().join("disk");
         let disk = open_with_flash(&path, folder.path(), options).unwrap();
         disk.tend_flash(FLASH_BYTES).unwrap();
@@ -147,6 +148,8 @@ fn with_failing_syncs(work: impl FnOnce() + Send) {
 
 /// The same for any system calls, each if one of its rules applies or it has none.
 fn with_failing<const N: usize>(calls: [(i64, Vec<SeccompRule>); N], work: impl FnOnce() + Send) {
+    // Its child must not inherit the filter.
+    LazyLock::force(&ON_RAMFS);
     let (others, these) = (SeccompAction::Allow, SeccompAction::Errno(libc::EIO as u32));
     let processor = std::env::consts::ARCH.try_into().unwrap();
     let filter = SeccompFilter::new(calls.into(), others, these, processor).unwrap();
@@ -249,7 +252,7 @@ fn a_flush_asks_the_kernel_to_sync_and_reports_its_answer() {
 
 #[test]
 fn a_new_file_is_not_used_before_it_is_durable() {
-    let folder = tempfile::tempdir().unwrap();
+    let folder = new_folder();
     with_failing_syncs(|| {
         assert!(matches!(open(&folder.path().join("disk"), &PLAIN), Err(OpenError::Io { .. })));
     });
@@ -411,24 +414,36 @@ fn a_slowed_disk_takes_a_hundred_times_as_long() {
     }
 }
 
-/// No file on a ramfs can bypass the page cache. This program runs again on one, in a namespace.
-#[test]
-fn on_a_file_system_without_direct_io_the_page_cache_serves_as_well() {
-    const INSIDE: &str = "CAIRN_TEST_IS_ON_RAMFS";
-    if std::env::var_os(INSIDE).is_some() {
-        return assert!(Scratch::new(&PLAIN).disk.description().ends_with("buffered"));
-    }
+const INSIDE: &str = "CAIRN_TEST_IS_ON_RAMFS";
+
+/// Some of these tests, run again on a ramfs in a namespace. It must end before any test opens a file:
+/// a child that is starting shares every descriptor, and would keep the lock of one that is closed.
+static ON_RAMFS: LazyLock<Option<std::io::Result<Output>>> = LazyLock::new(|| {
     let folder = tempfile::tempdir().unwrap();
-    let output = std::process::Command::new("unshare")
+    let mut unshare = std::process::Command::new("unshare");
+    unshare
         .args((!rustix::process::geteuid().is_root()).then_some("--map-root-user"))
         .args(["--mount", "sh", "-c"])
         .arg(r#"mount -t ramfs none "$TMPDIR" && exec "$0" "$@""#)
         .arg(std::env::current_exe().unwrap())
         .args(["without_direct_io", "right_bytes", "off_a_sector", "shrinks", "in_use"])
         .env(INSIDE, "")
-        .env("TMPDIR", folder.path())
-        .output()
-        .expect("unshare, from util-linux");
+        .env("TMPDIR", folder.path());
+    std::env::var_os(INSIDE).is_none().then(|| unshare.output())
+});
+
+fn new_folder() -> tempfile::TempDir {
+    LazyLock::force(&ON_RAMFS);
+    tempfile::tempdir().unwrap()
+}
+
+/// No file on a ramfs can bypass the page cache.
+#[test]
+fn on_a_file_system_without_direct_io_the_page_cache_serves_as_well() {
+    let Some(output) = &*ON_RAMFS else {
+        return assert!(Scratch::new(&PLAIN).disk.description().ends_with("buffered"));
+    };
+    let output = output.as_ref().expect("unshare, from util-linux");
     assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 5 passed"), "{output:?}");
 }
 

@@ -229,10 +229,14 @@ impl Area {
     /// The folder is not made: it may be on a drive that is not mounted. A drive that takes no
     /// writes fails here, and not under a store, which it would stop.
     fn prepare_spare(&self, size_bytes: u64) -> Result<(), IoError> {
-        allocate(&self.spare, size_bytes)?.sync_all()?;
+        // A child process that is starting shares every descriptor, so closing need not unlock.
+        let allocated = allocate(&self.spare, size_bytes)?;
+        allocated.sync_all()?;
+        allocated.unlock()?;
         let spare = self.open(&self.spare)?.ok_or(io::Error::from(ErrorKind::NotFound))?;
         spare.execute(&Command::Write { offset: 0, data: vec![0; SECTOR_BYTES].into() })?;
-        spare.execute(&Command::Flush).map(drop)
+        spare.execute(&Command::Flush)?;
+        Ok(spare.file.unlock()?)
     }
 }
 
