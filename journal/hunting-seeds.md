@@ -78,3 +78,21 @@ The last three rows had four failures. Three were Cairn's, and none came from a 
 
 Two earlier cures of the simulator had hidden something. One hid [a hang of the store](bugs/rotten-labels-stop-the-emptying-of-flash.md), and one [a planted loss](bugs/the-oracle-misses-a-put-under-its-first-birth.md). Neither had come with a scene.
 Two failures in about 100,000 runs of `cluster` would refuse more than half of CI's runs. Both causes are mended, but each was new, so the rate that is left is not known to be lower.
+
+## After CI refused one seed of `store`
+
+| Seed of | Cause | Whose |
+|---|---|---|
+| `store`, in CI | [A batch that an opening had written rotted](bugs/the-oracle-forgets-a-batch-of-the-opening.md) | The oracle's |
+| `cluster` | [The floor passed an event that a search had just found](bugs/the-floor-passes-what-a-search-has-just-found.md) | Cairn's: an event could be lost |
+| `lifecycle` | [The finale's operators undid each other's work](bugs/the-finales-operators-undo-each-other.md) | The simulator's |
+| `lifecycle` | [The checker of versions did not end](bugs/lapses-among-many-expiries-stall-the-checker.md) | The oracle's |
+
+A biased generator then searched around the first, with its fix in. It was never run without that, so how much sooner it finds such a cause is not known.
+
+| Its disks | Runs | Crashes | Failed |
+|---|--:|--:|---|
+| Rot | 58,849 | 1,708,983 | 1, the oracle's: unreadable labels of flash |
+| Sound, or with failing writes; flash lost or rolled back | 15,778 | 465,547 | None |
+| Flaky reads | 6,809 | 200,513 | None |
+| A crash at each step of an opening in turn | 14,131 | 4,389,717 | None |

@@ -530,3 +530,4 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The store's oracle forgets a batch that an opening has written](the-oracle-forgets-a-batch-of-the-opening.md) | fixed |
 | [The floor passes an event that a search has only just found](the-floor-passes-what-a-search-has-just-found.md) | fixed |
 | [The finale's two operators undo each other's work](the-finales-operators-undo-each-other.md) | fixed |
+| [Lapses among many expiries stall the checker of versions](lapses-among-many-expiries-stall-the-checker.md) | fixed |

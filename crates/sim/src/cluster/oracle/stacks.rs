@@ -298,15 +298,20 @@ fn check_within_limits(
     let mut lapses = Lapses::new();
     while let Err(violation) = check_between_lapses(history, &lapses) {
         // Only a lapse can change the verdict, and each search may take seconds.
-        let has_lapsed = |&id: &Id<Rank>| {
+        let mut has_lapsed = |&id: &Id<Rank>| {
             let Entry::Vacant(new) = lapses.entry(id) else { return false };
             let lapse = first_lapse(world, &key::register(null, version_id(id)));
             tracing::info!("{id:?} has lapsed: {lapse:?}");
             lapse.iter().filter(|it| it.0 <= violation.at).for_each(|it| it.1.invoke());
             new.insert(lapse).is_some()
         };
-        if !violation.ids.iter().rev().any(has_lapsed) {
+        if !violation.ids.iter().rev().any(&mut has_lapsed) {
             return Err(violation);
+        }
+        // Among many expiries that are never answered, a search may not end while any lapse is unknown.
+        if !world.expiries.rules().is_empty() {
+            let named = history.operations.iter().flat_map(|it| it.versions());
+            named.for_each(|it| _ = has_lapsed(&it.id));
         }
     }
     Ok(())
