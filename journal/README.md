@@ -111,7 +111,7 @@ Only the first three entries were measured with the present rules for safety, or
 | Entry | Outcome |
 |---|---|
 | [Where the time goes](where-the-time-goes.md) | On full hard disks the drives are the limit at every rate, and a node computes for under half a core. The worst gap is traffic behind a CDN |
-| [The table for hard disks](the-table-for-hard-disks.md) | Every run of each target for full hard disks, and its distance from the roofline. With the log alone, one run in three missed. |
+| [The table for hard disks](the-table-for-hard-disks.md) | Every run of each target for full hard disks, and its distance from the roofline. With the log alone one run in three missed, a death behind a CDN always did, and a surge is slow to clear. Events cost the disks nothing. |
 | [150 nodes lose a rack](150-nodes-with-lanes.md) | On one machine, no request failed in three runs, where commit 13063706 failed hundreds in each. 1,000 nodes are whole in 18 s on an idle machine, and were not on a busy one. |
 | [Thirty machines](thirty-machines.md) | Missed: starved machines broke the latency limits with no fault. Every record was linearizable, and ten servers lost a rack and restarted at the full rate with no failure. Among thirty at half of it, 5 of 7.9 million requests failed, and starved servers held up the restart. |
 | [What safety costs](what-safety-costs.md) | 9 to 18% on small objects at first, and 37% with the later rules. Hard disks needed shorter turns for commits to keep the latency limit for puts. |

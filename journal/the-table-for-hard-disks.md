@@ -2,7 +2,7 @@
 
 **The question.** The targets for full hard disks had been [measured on several builds](where-the-time-goes.md), while the elevator and the log on flash were still changing. Which of them does one build meet?
 
-**The method.** Commit 1065c91b on [modelled drives](../tools/platter/README.md), on an otherwise idle machine of 32 cores. Every run had a new cluster and new data, and these are all of the runs. Nothing was tuned. **No request failed, and no answer was wrong.**
+**The method.** Commit 1065c91b, or 9f898d55 where that is said, which has the same store; on [modelled drives](../tools/platter/README.md), on an otherwise idle machine of 32 cores. Every run had a new cluster and new data, and these are all of the runs. Nothing was tuned. **No answer was wrong, and no request failed but in or after a surge.**
 
     cargo xtask bench platter --disk-gib 7 --settle-seconds 20 --seconds 60 --rate ...
     cargo xtask bench platter --nodes 12 --disk-gib 4 --full 70 --kill --settle-seconds 30 --rebuild-seconds 120 --rate ...
@@ -56,3 +56,60 @@ The node is killed at 0 s, and given up at 30 s.
 - **Two runs at 190 were still aged too little.** Ageing stops when three rounds leave free room within 1% of the disk, and a slow fall passes that. After 3.7 turnovers 13% was free, and after 4.5 or more, 9 to 11%. So `full-disks` now asks for 4.5. In every run, free room had stopped falling by the end.
 - A rebuild at 190 takes 1.4 to 2.4 times [its limit](a-death-at-the-peak.md#the-limit).
 - Commit 13063706 was not run through a death again.
+
+### With even popularity
+
+These are of commit 9f898d55. The first had 4.5 turnovers or more and 20 s to settle, and the second 10 s, and 210 s for its rebuild.
+
+| A second a disk | The worst 30 s, gets and puts apart | Rebuilt in, s | Puts over 1 MiB, s | % free at the death, and last | Disk while dead | In the rebuild | Share of the roofline |
+|---|---|---|---|--:|--:|--:|--:|
+| 170, the log and the cache | 45/11, 44/**85**, 45/11 | 100, **over 120**, 120 | 0.80, **1.07**, 0.80 | 9.4, 7.9 | 368 + 237 + 306 | 369 + 254 + 319 | 69% |
+| 70, the log, 32 KiB to 1 MiB | **53**/12, **55**/12, **54**/12 | 190, 201, 194 | | 8.6, 7.2 | 468 + 296 + 180 | 468 + 316 + 183 | 69% |
+
+At 170 the load ended 120 s after the node was given up, which was too soon for one rebuild. Its last 30 s had the 85.
+
+**Behind a CDN no put is shed any more,** where an earlier build at 74% full shed over 1%. But gets missed in 23 stretches of 24, by 0.4 to 4.8 ms.
+They miss as much in the first 30 s, before anything is copied, with the disks 94% busy. So no pace of copies and no rule for shedding can mend it, and none was tuned.
+`hard-disks` agrees, on two seeds: at 70, gets took 53 and 54 ms while the node was merely dead, and one seed shed 16 requests in the rebuild. Those runs were stopped before their rebuilds ended.
+At 60, both seeds held in every 30 s to the rebuild's end, with 49 ms at worst. That rate was not run on real processes.
+
+## What events, encryption and a second site cost
+
+Commit 9f898d55, at 142 with no flash. The five clusters and that of the next section ran at once, on five cores each, or seven with the second site. Each had three disks of 6 GiB.
+
+    cargo xtask bench platter --disk-gib 6 --settle-seconds 15 --seconds 60 [--events | --encrypted]
+    cargo xtask bench platter --disk-gib 6 --settle-seconds 10 --seconds 40 --age-turnovers 2 --full 75 --versioning [--second-site]
+
+| | p99 | Puts over 1 MiB, s | Disk | In all | Processor |
+|---|---|---|--:|--:|--:|
+| Plain | 37.9/91.1, 39.2/91.1, 36.1/89.1 | 0.74, 0.62, 0.44 | 309 + 232 + 244 | 785 | 189 |
+| Events | 38.4/92.7, 37.1/91.6, 36.9/91.1 | 0.54, 0.53, 0.47 | 306 + 234 + 249 | 789 | 201 |
+| Encryption | 39.9/**102.9**, 39.7/92.2, 38.7/95.7 | 0.45, 0.67, 0.47 | 317 + 238 + 259 | 813 | 216 |
+| Versioning | 37.6/95.7, 39.4/90.6, 37.1/94.7 | 0.38, 0.40, 0.42 | 297 + 257 + 292 | 846 | 193 |
+| And a second site | **51.7/122.9**, 39.7/95.7, 40.4/92.2 | **1.57**, 0.46, 0.82 | 325 + 295 + 305 | 926 | 300 |
+
+- **Events cost the disks nothing that shows,** and 6% more processor time. The webhook got about 9,500 records a run, with a p99 of 286, 293 and 268 ms after their writes. The bench counts them, and does not match them with the writes.
+- **Encryption** takes 14% more processor time. Its disks were 4% busier, which is within the spread of the runs.
+- **A second site takes 80 ms of each disk's second,** mostly in seeks and turns, and 55% more processor time. Its lag was at most 2 s. Without flash that leaves no slack at 142. It was not measured with flash.
+- **Both misses were in run 1,** in which the host kept the processors waiting for 134 s, against 2 and 1 in the others. They count all the same.
+- **The versioned rows are not steady.** A delete there frees no room, so the disks were aged without versioning, and filled from 75 to about 85% while they were measured. The second site had no timing, and had taken the old objects before the disks got theirs.
+
+## Cold caches, and a surge
+
+The same commit, with `--rate 190 --flash-log-percent 1 --restart --surge 560 --settle-seconds 0 --seconds 30`. The surge is twice the roofline, and 190 follows it.
+
+| | Runs 1, 2 and 3 |
+|---|---|
+| The first 30 s after a restart, with no failure | 45.3/17.0, **59.9**/13.7, 48.4/12.0 |
+| Served in the surge, a second a disk | 443, 445, 431 |
+| p99 of what was served | 479/291, 358/194, 440/174, and 8.5 to 9.0 s for larger puts |
+| Failures other than `SlowDown` | 0, **9**, 0 |
+| Seconds until nothing fails, of 5 allowed | **11, 18, 10** |
+
+More is served than the roofline, which is for the whole mix. **Recovery is a miss,** and over 1% of the requests from its fifth second on failed. The summary kept neither the cause of the nine failures nor those of the later ones, and neither was traced.
+A guess is that the surge uses up the free room of so small a disk, and that puts are shed until garbage collection has made it again.
+
+## The wear of flash
+
+For each byte that a disk stored, its log on flash was written 0.32 to 0.35 bytes with `archive`, in six runs, and 1.09 to 1.10 with sizes of 32 KiB to 1 MiB, in three. The cache was written 0.11 at 170 with even popularity.
+A node of twelve disks at 142 stores about 190 MB a second, so its logs take 5.5 TB a day. The manual had reckoned with 4.9.
