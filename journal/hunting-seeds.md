@@ -85,10 +85,14 @@ Two failures in about 100,000 runs of `cluster` would refuse more than half of C
 |---|---|---|
 | `store`, in CI | [A batch that an opening had written rotted](bugs/the-oracle-forgets-a-batch-of-the-opening.md) | The oracle's |
 | `cluster` | [The floor passed an event that a search had just found](bugs/the-floor-passes-what-a-search-has-just-found.md) | Cairn's: an event could be lost |
+| `cluster` | [A lost disk could not hand over beside rot](bugs/a-lost-disk-cannot-hand-over-beside-rot.md) | Cairn's: healing never ended |
 | `lifecycle` | [The finale's operators undid each other's work](bugs/the-finales-operators-undo-each-other.md) | The simulator's |
 | `lifecycle` | [The checker of versions did not end](bugs/lapses-among-many-expiries-stall-the-checker.md) | The oracle's |
 
-A biased generator then searched around the first, with its fix in. It was never run without that, so how much sooner it finds such a cause is not known.
+Up to the last of those fixes, over several builds, the plain campaigns had run about 117,000 seeds of `cluster`, 288,000 of `store` and 4,700 of `lifecycle`. Two of `cluster` and two of `lifecycle` failed.
+None failed of 36,000 of the biased forms of `cluster`, 14,000 of `restores`, 11,000 of `upgrades` and 8,000 of `swarm`. One failure in 60,000 runs of `cluster` would refuse half of CI's runs, and again each cause was new.
+
+A biased generator then searched around the first row, with its fix in. It was never run without that, so how much sooner it finds such a cause is not known.
 
 | Its disks | Runs | Crashes | Failed |
 |---|--:|--:|---|

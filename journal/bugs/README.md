@@ -440,6 +440,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [Waiting clients still hold up a start after a power cut](waiting-clients-still-hold-up-a-start.md) | **open** |
 | [Writes never settle while a member that is not marked as behind is away](writes-never-settle-beside-an-unmarked-member.md) | fixed |
 | [A cluster that its clients saturate is seldom whole](a-saturated-cluster-is-seldom-whole.md) | **open** |
+| [A lost disk cannot hand over beside rot](a-lost-disk-cannot-hand-over-beside-rot.md) | fixed |
 
 ## Security
 

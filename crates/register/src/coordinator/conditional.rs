@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cairn_map::{Bucket, DiskId, Epoch, Level, Rule, Versioning};
+use cairn_map::{Bucket, DiskId, Epoch, Level, REPLICAS, Rule, Versioning};
 use cairn_store::{Key, Stat, Version};
 
 use super::claim::{Claim, Proposer, Veto, Write};
@@ -133,7 +133,10 @@ impl Registers {
         }
         let holdings = match self.holdings_beside_damage(giver, key).await {
             Some((_, holdings)) => holdings,
-            None => vec![self.read_quorum(key, Goal::Stat).await?.holding],
+            None => match self.read_quorum(key, Goal::Stat).await {
+                Ok(finding) => vec![finding.holding],
+                Err(error) => self.holdings_of_two_beside_damage(key).await.ok_or(error)?,
+            },
         };
         // The floor has risen while this waited its turn, so absence may now mean a delete.
         if version.born_in() < self.node.route(key)?.floor.0 {
@@ -160,16 +163,28 @@ impl Registers {
         key: &Key,
     ) -> Option<(Route, Vec<Option<Stat>>)> {
         let route = self.node.route(key).ok().filter(|it| it.seat_of(giver).is_some())?;
+        let holdings = self.attest_beside_damage(&route, key).await?;
+        Some((route, holdings))
+    }
+
+    /// The same for any giver, if a member is lost. Every quorum then has the damaged copy in it, and
+    /// the lost member's seat may not be filled until it has handed over.
+    async fn holdings_of_two_beside_damage(&self, key: &Key) -> Option<Vec<Option<Stat>>> {
+        let route = self.node.route(key).ok().filter(|it| it.seats().count() < REPLICAS)?;
+        self.attest_beside_damage(&route, key).await
+    }
+
+    async fn attest_beside_damage(&self, route: &Route, key: &Key) -> Option<Vec<Option<Stat>>> {
         let mut answers = BTreeMap::new();
         for seat in route.seats().filter(|&seat| route.disks[seat].votes) {
             let attest = Op::Attest { key: key.clone() };
-            if let Ok(Reply::Stat(holding)) = self.node.ask_once(&route, seat, attest).await {
+            if let Ok(Reply::Stat(holding)) = self.node.ask_once(route, seat, attest).await {
                 answers.insert(seat, holding);
             }
         }
         let is_quorum = route.is_read_quorum(|seat| answers.contains_key(&seat));
         (is_quorum && answers.values().flatten().any(Stat::is_damaged))
-            .then(|| (route, answers.into_values().collect()))
+            .then(|| answers.into_values().collect())
     }
 
     /// Writes what `key` holds again, one step above `partial`. It must hold `least` or more.

@@ -8,7 +8,7 @@ use cairn_sim::cluster::machinery::executor::sleep;
 use cairn_sim::cluster::machinery::{Hold, trace};
 use cairn_sim::cluster::{Crash, Layout, Value, ms, until};
 
-use crate::protocol::answered_writes::expect_for_good;
+use crate::protocol::answered_writes::{expect_for_good, fail_a_put};
 use crate::regressions::rot_at;
 use crate::stage::*;
 
@@ -272,6 +272,36 @@ fn three_nodes_heal_when_one_disk_is_wiped_and_another_is_lost_but_can_be_read()
         stage.machine(C).offer_drives();
         stage.until_whole().await?;
         expect_for_good(&stage, value).await
+    });
+}
+
+/// A failed put reaches A, and from there B, where it rots. A is declared lost. B cannot make the put
+/// void, as every quorum has B in it, and A's seat is not filled before A has handed it over.
+#[test]
+fn a_lost_disk_hands_over_a_failed_put_that_has_rotted_on_one_of_the_other_two() {
+    holds_uncached(async |stage| {
+        let unread = stage.hold(C, [A, B], "Open");
+        let commits = fail_a_put(&stage, [B, C]).await;
+        let on_b = || {
+            let found = stage.machine(B).drives()[0].contents().autopsy();
+            found.read(&stage.store_key(KEY))
+        };
+        let before = on_b();
+        stage.order(Operation::Scrub).await?;
+        until("B has it", || on_b() != before).await?;
+        sleep(ms(200)).await;
+        let ungiven = stage.hold(A, [B, C], "LookUp");
+        stage.order(Operation::DeclareLost(vec![stage.disk(A).id])).await?;
+        rot_at(&stage, B).await;
+        stage.operate(READER, Operation::Scrub).await.ok();
+        sleep(ms(2000)).await;
+        drop((commits, unread));
+        sleep(ms(2000)).await;
+        drop(ungiven);
+        let state = || stage.machine(A).host().expect("it runs").disks().remove(0).1.to_string();
+        until("A has handed over", || state().contains("has handed over")).await?;
+        stage.machine(A).offer_drives();
+        stage.until_whole().await
     });
 }
 
