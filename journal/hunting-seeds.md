@@ -92,6 +92,8 @@ Two failures in about 100,000 runs of `cluster` would refuse more than half of C
 Up to the last of those fixes, over several builds, the plain campaigns had run about 117,000 seeds of `cluster`, 288,000 of `store` and 4,700 of `lifecycle`. Two of `cluster` and two of `lifecycle` failed.
 None failed of 36,000 of the biased forms of `cluster`, 14,000 of `restores`, 11,000 of `upgrades` and 8,000 of `swarm`. One failure in 60,000 runs of `cluster` would refuse half of CI's runs, and again each cause was new.
 
+The next 3,143 seeds of `cluster` found [a wrong answer](bugs/a-lone-read-misses-a-failed-put-that-was-spread.md), which is open.
+
 A biased generator then searched around the first row, with its fix in. It was never run without that, so how much sooner it finds such a cause is not known.
 
 | Its disks | Runs | Crashes | Failed |

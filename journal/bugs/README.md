@@ -226,6 +226,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [`put-back` makes an old version current if the newest was damaged](put-back-hides-a-damaged-newest-version.md) | fixed |
 | [`put-back` never names a delete, if its key needs a flag](put-back-never-names-a-delete.md) | fixed |
 | [An import swaps a marker and the put that it raced](an-import-swaps-a-marker-and-a-put.md) | fixed |
+| [A lone read misses a failed put that was spread](a-lone-read-misses-a-failed-put-that-was-spread.md) | **open** |
 
 ## Hangs, crashes, and healing that never ends
 
@@ -515,6 +516,7 @@ All checks passed at 13e223f. Most of these bugs lie where two mechanisms meet, 
 | [The simulator fails a run in which tags were replaced before they were stored, and then lost within a limit](the-oracle-finds-no-version-for-tags.md) | fixed |
 | [The store's oracle knows no cause for damage when one fault takes a batch of moves and its echo](the-store-oracle-and-a-lost-batch-of-moves.md) | fixed |
 | [A test's probe of the page cache fills it](a-probe-of-the-page-cache-fills-it.md) | fixed |
+| [Two tests on real processes fail by chance](two-tests-race-a-poll.md) | fixed |
 | [Three earlier fixes had no test](three-fixes-had-no-test.md) | fixed |
 | [`cairn verify` passes a wrong 416 and a wrong ETag](verify-passes-wrong-answers.md) | fixed |
 | [The simulator demands a feature level of which no trace is left](the-oracle-demands-a-level-that-nothing-remembers.md) | fixed |

@@ -12,5 +12,6 @@ A third member would have ended both, but the lost disk's drive is kept until it
 **Test.** `a_lost_disk_hands_over_a_failed_put_that_has_rotted_on_one_of_the_other_two`. Without the fix it is stuck on every seed. The model of the protocol has no damage, so the fix is not in it.
 
 **What is left,** by reading. If the lost disk has no intact copy, the put cannot be made void until a third member is seated.
+A second reader found no fault of safety, and one more gap: if the giver's claim is accepted and then interrupted, whoever finishes it reads without this fallback, and is stuck as before. Add a disk then.
 
 **Cost.** Two more calls, after a read that has failed.

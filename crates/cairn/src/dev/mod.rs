@@ -164,7 +164,8 @@ async fn follow_secrets(file: PathBuf, mut held: Vec<Secret>, credentials: Crede
         tokio::time::sleep(READ_SECRETS_EVERY).await;
         if let Ok(new) = secrets::read_secrets(&file)
             && new != held
-            && secrets::agree(&new, &held)
+            // It may miss a pass of a rotation, which lasts only until the nodes have seen it.
+            && new.iter().any(|it| held.contains(it))
         {
             credentials.replace(&secrets::credentials(&new));
             held = new;

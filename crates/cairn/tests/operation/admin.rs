@@ -81,7 +81,8 @@ fn a_key_works_on_every_node_until_it_is_revoked() {
 
 #[test]
 fn a_node_is_ready_for_as_long_as_it_reaches_a_quorum() {
-    let mut cluster = Cluster::dev(&[]);
+    // Or it would serve reads alone, and be ready again, as soon as the map has both peers as silent.
+    let mut cluster = Cluster::dev(&["--set", "cluster.lone_reads=false"]);
     cluster.end(2, Signal::KILL);
     cluster.wait_for_status("the death to be known", |status| {
         assert_eq!(cluster.admin_text(0, READY_PATH), Ok("ready\n".into()));

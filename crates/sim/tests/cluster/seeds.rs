@@ -189,6 +189,14 @@ fn seeds_that_once_failed_pass() {
     }
 }
 
+/// No scene stages this yet. If a change gives the seed another history, the bug is still there.
+#[test]
+#[should_panic(expected = "is not linearizable")]
+fn known_issue_a_failed_put_shows_after_a_delete_by_id_and_a_lone_read() {
+    let with_locks = |run| simulate(Run { has_versions: true, has_locks: true, ..run });
+    Campaign::new(442_571_302_762_183, 1).run(with_locks).expect_no_violation();
+}
+
 #[test]
 fn one_seed_gives_one_trace_whatever_ran_before_it() {
     const SEEDS: u64 = 40;
